@@ -386,12 +386,20 @@ void AdvisedContainer::choose_excess() {
   }
 }
 
+// At memory.swap.max the kernel does not even drop the pages that it has written. So a container
+// whose share is taken up by such copies gets a little more.
+uint64_t AdvisedContainer::least_swap_max() const {
+  const bool is_blocked =
+      seen_.usage.writeback <= kKernelCountBatch && seen_.usage.swapped < record_.swap_quota;
+  return is_blocked ? round_up(seen_.charges.swap + kLeastUsefulSwap, kLeastUsefulSwap) : 0;
+}
+
 Status AdvisedContainer::apply_settings() {
   // A call that was under way when the container was frozen needs room to end.
   const bool needs_room = cgroup_->version() == 1 && brake_.is_frozen();
   const uint64_t quota = needs_room ? backstop_for(record_.swap_quota) : record_.swap_quota;
-  const SwapTerms terms{allowance(), record_.imposed, quota, host_.compressed_tier,
-                        advice_.is_full};
+  const SwapTerms terms{allowance(),           record_.imposed, quota,
+                        host_.compressed_tier, advice_.is_full, least_swap_max()};
   const uint64_t throttle = terms.allowance.throttle_from();
   Status outcome;
   for (const auto& [file, wanted] : settings_for(cgroup_->version(), terms)) {

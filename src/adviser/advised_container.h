@@ -75,6 +75,7 @@ class AdvisedContainer {
   void drop_caches_once_frozen();
   void choose_excess();
   void notice_owners_limit();
+  uint64_t least_swap_max() const;
   Status apply_settings();
   uint64_t wanted_limit() const;
   void apply_limit();

@@ -91,7 +91,8 @@ Settings settings_for(int cgroup_version, const SwapTerms& terms) {
             {kMemoryAndSwapLimit, limit(std::max(both, terms.limit_in_force))}};
   }
   // Until memory.max has been raised, to refuse a page could kill.
-  const uint64_t share = terms.swap_quota + terms.swap_quota / 8 + kRoomToExchange;
+  const uint64_t share =
+      std::max(terms.swap_quota + terms.swap_quota / 8 + kRoomToExchange, terms.least_swap_max);
   const bool holds_share =
       terms.limit_in_force > resident && share < backstop_for(terms.allowance.total);
   return {{kThrottleFile,

@@ -30,6 +30,7 @@ struct SwapTerms {
   uint64_t swap_quota = Cgroup::kUnlimited;
   bool compressed_tier = false;
   bool is_full = false;  // See Advice.
+  uint64_t least_swap_max = 0;
 };
 
 // Each as the kernel shows it. The names are the same whatever the terms.

@@ -55,7 +55,7 @@ waiting_container_keeps_to_its_limit() {
 # Bug 848.
 container_keeps_to_its_two_limits() {
   start_crowd --borrow-limit 32M --disk-limit 16M
-  stays_under memory.swap.current 48
+  stays_under memory.swap.current 96
 }
 
 guard_comes_back_and_outlives_the_agent() {
@@ -131,5 +131,17 @@ limit_can_be_written_while_it_waits() {
   await 'grep -q -x 0 "/proc/$(pidof puppet)/oom_score_adj"'
   rm /dev/shm/hog
   perform check
+  ends_with 0
+}
+
+# Its processes reclaim far more than they need, and so fill its share with copies.
+crowd_that_fits_its_two_limits_ends() {
+  echo always >/sys/kernel/mm/transparent_hugepage/enabled
+  spillway run --memory 128M --borrow-limit 32M --disk-limit 16M -- sh -c '
+    for n in $(seq 18); do mkdir /tmp/$n; page_checker hold anonymous 8 /tmp/$n & jobs="$jobs $!"; done
+    for job in $jobs; do wait $job || exit; done' &
+  job=$!
+  await '[ "$(ls /tmp/*/filled | wc -l)" = 18 ]'
+  for n in $(seq 18); do touch "/tmp/$n/stop"; done
   ends_with 0
 }

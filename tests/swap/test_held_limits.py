@@ -27,6 +27,7 @@ def long(kernel, scene):
     long("6.1", "total_can_be_lowered_to_the_resident_size"),
     long("6.12", "limit_can_be_written_while_it_waits"),
     long("7.x", "limit_can_be_written_while_it_waits"),
+    long("6.12", "crowd_that_fits_its_two_limits_ends"),
     long("6.12", "owners_pause_outlasts_the_wait"),
     long("6.12", "holds_the_limit_through_one_large_fallocate")])
 def test_a_limit_holds(kernel, scene):
