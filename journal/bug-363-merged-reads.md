@@ -1,21 +1,32 @@
 # Bug 363: A lost page fails the reads that were merged with it
 
-Status: partly fixed. Found by: reading the code.
+Status: fixed on Linux 6.1 and 6.12, and partly on 7.3. Found by: reading the code.
 
 **How it showed.** In a small area whose holes a memfd had filled, its owner got `SIGBUS` for a neighbour's loss.
 
 **Cause.** A request fails as a whole, and the kernel does not ask again. For shared memory it reads the slots around a fault's, whoever owns them.
 
-**Fix.** The server keeps `vm.page-cluster` at 0 while any page is lost or out of reach.
+**Fix.** Ublk and NBD devices are made with `nomerges = 2`, so that each page has a request of its own. For Linux 7.3 and loop devices, the server also keeps
+`vm.page-cluster` at 0 while any page is lost or out of reach.
 
-**Cost.** Meanwhile every fault on the host reads one page.
+**Cost.** Meanwhile every fault on the host reads one page. And more requests always take more time. A memfd of 40 MiB was filled and checked under a limit of 16, in a guest of one
+processor at a fixed speed, alternately. Real hosts were not timed; there a queue of 128 single pages may cost more.
+
+| | merged, s | not merged, s |
+|---|---|---|
+| 6.12, ublk | 14.5, 12.0 | 12.8, 13.5 |
+| the same, with 2 ms of delay to the donors | 15.4, 13.8 | 14.2, 14.0 |
+| 6.1, NBD | 15.8, 13.8 | 25.0, 25.7 |
 
 | other option | why not |
 |---|---|
 | Answer only the part before the lost page | The loop transport does. The pages behind it still fail, and NBD has no short answer. |
-| `nomerges` | Linux 7.3 joins neighbours in one bio above the block layer. And the kernel freezes the queue to change it, so one waiting write would hold up every read. |
-| One page to a request, always | On 7.3 the parts of a split bio still share one status. |
+| `nomerges` only after a loss | Too late. And the kernel freezes the queue to change it, so one waiting write would hold up every read. |
+| One page to a request, by its size | On 7.3 the parts of a split bio still share one status. |
+| `vm.page-cluster` at 0 always | Not tried. `swapoff` would wait for each single page, and a renewal already misses its 30 s. Advice would still join pages. |
 
-**What is left.** Reads that were sent before the server knew; two faults on neighbouring slots at the same moment; and read-ahead by advice, which can fail more pages of the process that has lost some.
+**What is left.** Linux 7.3 joins neighbours in one bio above the block layer, and the test still fails there with `nomerges`. A device has one status for that bio, so no server can fix it.
+There and on loop devices these stay exposed: reads that were sent before the server knew, two faults on neighbouring slots at once, and read-ahead by advice.
+A device that 0.1.0 has made merges until the swap is next turned off.
 
-**Test.** `lost_pages_spare_their_neighbours` in `tests/swap/safe_pages.sh`. `neighbours_are_spared_before_the_loss_is_known` is expected to fail.
+**Tests.** `lost_pages_spare_their_neighbours` in `tests/swap/safe_pages.sh`, and `neighbours_are_spared_before_the_loss_is_known`, which is expected to fail on 7.3.

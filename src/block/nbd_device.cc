@@ -148,7 +148,8 @@ Status NbdDevice::start() {
   }
   TRY_ASSIGN(const uint32_t number, find_number());
   TRY(set_up_queue(nbd_node(number), {{"max_sectors_kb", kMaxNbdTransferBytes / kKiB},
-                                      {"io_timeout", kNbdTimeoutMilliseconds}}));
+                                      {"io_timeout", kNbdTimeoutMilliseconds},
+                                      kNoMerging}));
   return record_.note_started();
 }
 

@@ -17,6 +17,9 @@ struct QueueSetting {
   uint64_t value;
 };
 
+// A request fails as a whole, so a lost page would take with it those that were merged with it.
+constexpr QueueSetting kNoMerging{"nomerges", 2};
+
 // Gives a device's queue the settings that all transports share, and then its own. It may wait
 // until no request is in flight.
 Status set_up_queue(const Path& node, std::initializer_list<QueueSetting> own);

@@ -206,7 +206,7 @@ Status UblkDevice::start() {
   TRY(control_ublk(UBLK_CMD_START_DEV, number_.value()));
   // One tag is never used. Linux 6.12 learns that a server has died by cancelling the command that
   // waits on a free tag; with none free, it would learn from a request's timeout of 30 s.
-  TRY(set_up_queue(disk(), {{"nr_requests", kUblkTags - 1}}));
+  TRY(set_up_queue(disk(), {{"nr_requests", kUblkTags - 1}, kNoMerging}));
   return record_.note_started();
 }
 
