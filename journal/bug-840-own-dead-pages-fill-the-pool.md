@@ -24,3 +24,4 @@ some seconds: on cgroup v1, 29 MiB under a limit of 16, for 5 s.
 over 1 GiB of its pages, and more than its limit.
 
 **Tests.** `test_a_jobs_own_dead_pages_leave_it_room` and `test_a_job_whose_dead_pages_have_filled_the_pool_goes_on`.
+`test_a_full_pool_is_renewed_while_the_agent_is_paused` is expected to fail.

@@ -13,6 +13,6 @@ A robust mutex in the state was rejected. A build that does not know it could be
 
 **Cost.** Such a revival takes 100 ms longer. Pages that are only on the hung disk wait for it.
 
-**What is left.** The old process must be in sight, in the same PID namespace. The swap server's takeover was not tried beside a hung disk; a ublk device stays with the old process until that has exited.
+**What is left.** The old process must be in sight, in the same PID namespace. The swap server's takeover still waits for the disk: [bug 1051](bug-1051-server-beside-a-hung-disk.md).
 
 **Test.** `test_a_write_that_hangs_there_holds_up_no_revival` fails without the fix.

@@ -5,12 +5,15 @@ HOST=/var/tmp/cluster/host0
 few_are_dead() { [ "$(stored_bytes)" -le $(($(bytes_of_slots) * 9 / 8 + $1)) ]; }
 
 # Bug 840. No limit warns of the pool's end, and the agent is paused until that has come.
-a_full_pool_is_renewed() {
+fill_the_pool_with_dead_pages() {
   spillway run --memory 16M -- sieve 6 &
-  local job=$!
+  job=$!
   await '[ "$(bytes_of_slots)" -gt 0 ]'
   kill -STOP "$(cat $HOST/agent.pid)"
   await "has_logged 'Page-outs will wait' || ! sleep 0.2"
+}
+
+finish_sifting() {
   kill -CONT "$(cat $HOST/agent.pid)"
   await "! kill -0 $job || ! sleep 0.2"
   wait $job || fail "the job ended with $?"
@@ -46,4 +49,13 @@ the_limit_holds_throughout_without_an_agent() {
   say "its peak was $before, and is $(cat "$cgroup/memory.peak")"
   [ "$(cat "$cgroup/memory.peak")" -le $((20 * 1024 * 1024)) ] || fail "that is too much"
   finish_checker job 0
+}
+
+# What is left of bug 840.
+a_full_pool_is_renewed_without_an_agent() {
+  fill_the_pool_with_dead_pages
+  sleep 60
+  [ "$(dmesg | grep -c 'Adding .* swap')" -gt "$AREAS" ] || verdict=3
+  finish_sifting
+  exit "$verdict"
 }

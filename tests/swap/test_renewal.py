@@ -2,7 +2,9 @@
 
 import pytest
 
-from swap.guests import HERE, run_checks
+from harness.checks import KnownFailure, known_failure_if
+from swap.guests import FELL_BEHIND, HERE, run_checks
+from swap.scene import BUG_SHOWS
 
 pytestmark = [pytest.mark.guest, pytest.mark.timeout(660)]
 
@@ -10,13 +12,16 @@ pytestmark = [pytest.mark.guest, pytest.mark.timeout(660)]
 def play(scene, kernel="6.12", lend="256M"):
     commands = "".join((HERE / name).read_text() for name in ("unswept.sh", "renewal.sh")) + scene
     cluster = ["--slab", "256K", "--lend", lend, "--delay-us", "0", "--set", 'engine="swap"\ndisk_limit="0"']
-    assert run_checks("sweep.sh", commands, kernel, ["nbd" if kernel == "6.1" else "ublk"],
-                      processors=2, seconds=600, cluster=cluster) == 0
+    status = run_checks("sweep.sh", commands, kernel, ["nbd" if kernel == "6.1" else "ublk"],
+                        processors=2, seconds=600, cluster=cluster)
+    known_failure_if(status == BUG_SHOWS)
+    assert status == 0
 
 
-@pytest.mark.parametrize("kernel", ["6.12", *(pytest.param(each, marks=pytest.mark.long) for each in ("6.1", "7.x"))])
+@pytest.mark.long
+@pytest.mark.parametrize("kernel", ["6.1", "6.12", "7.x"])
 def test_a_job_whose_dead_pages_have_filled_the_pool_goes_on(kernel):
-    play("a_full_pool_is_renewed", kernel, lend="48M")
+    play("fill_the_pool_with_dead_pages; finish_sifting", kernel, lend="48M")
 
 
 @pytest.mark.long
@@ -27,3 +32,19 @@ def test_the_next_agent_frees_the_pages_of_a_container_that_ended_meanwhile():
 @pytest.mark.long
 def test_a_renewal_keeps_a_container_to_its_limit_without_an_agent():
     play("the_limit_holds_throughout_without_an_agent")
+
+
+@pytest.mark.long
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 840: only the agent starts a renewal")
+def test_a_full_pool_is_renewed_while_the_agent_is_paused():
+    play("a_full_pool_is_renewed_without_an_agent", lend="48M")
+
+
+@pytest.mark.long
+@pytest.mark.xfail(raises=KnownFailure, reason="bugs 360 and 444: a renewal moves every live page")
+def test_dead_pages_leave_a_slow_host_within_30_seconds():
+    commands = (HERE / "unswept.sh").read_text() + "kill_one_of_two anonymous true; conclude"
+    status = run_checks("sweep.sh", commands, "6.12", ["ublk"], processors=1, instruction_ns=8, seconds=600,
+                        cluster=["--slab", "256K", "--delay-us", "0", "--set", 'engine="swap"'])
+    known_failure_if(status == FELL_BEHIND)
+    assert status == 0

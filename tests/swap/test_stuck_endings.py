@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.checks import KnownFailure, known_failure_if
 from swap.guests import run_checks
 
 pytestmark = pytest.mark.guest
@@ -46,3 +47,25 @@ def test_a_cgroup_that_is_being_reclaimed_from_can_be_removed():
         say "it has gone"
     """ + END
     assert run_checks("adviser.sh", commands, "6.12", ["ublk"], cluster=NO_DISK, processors=2) == 0
+
+
+@pytest.mark.long
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 830: on cgroup v1 only writes that lack room give way")
+def test_a_job_that_is_killed_behind_silent_donors_ends_on_cgroup_v1():
+    commands = """
+        mkdir /tmp/hog
+        spillway run --memory 96M -- page_checker hold anonymous 320 /tmp/hog &
+        await "grep -q '^pswpout [1-9]' /proc/vmstat"
+        kill -STOP $(cat /var/tmp/cluster/host[1-9]/agent.pid)
+        program=$(pidof page_checker)
+        is_stuck() { grep -q try_to_free_ /proc/$program/stack; }
+        await "is_stuck && sleep 3 && is_stuck"
+        kill -KILL $program
+        sleep 30
+        verdict=0
+        ! kill -0 $program || verdict=3
+        echo "script ended with status $verdict"; reboot -n -f
+    """
+    status = run_checks("adviser.sh", commands, "6.1", ["nbd"], cluster=NO_DISK, processors=2)
+    known_failure_if(status == 3)
+    assert status == 0
