@@ -1,6 +1,6 @@
 # Bug 801: A state folder that was put back from a copy gave stale pages
 
-Status: fixed. Found by: an independent check of the operator's tools.
+Status: partly fixed. Found by: an independent check of the operator's tools.
 
 **How it showed.** Kill a device, copy its folder, revive it, write, kill it, put the copy back. Rewritten pages read as their older version and new ones as zeros, with no error.
 The write counter went back too, so nonces would have repeated.
@@ -32,4 +32,4 @@ where `read` does not reach. If it is blank and the file's ctime has changed, th
 or one of a process that could lock no memory.
 After going back to a build that keeps no witness, a volume with no donor at all that only trims there is refused by the next upgrade.
 
-**Test.** `device/test_old_state.py` fails without the fix. `LastingState.AgreesWithItsWitnessAfterEveryInstruction` shows that no kill causes a refusal.
+**Test.** `device/test_old_state.py` fails without the fix, and its case without either witness is expected to fail. `LastingState.AgreesWithItsWitnessAfterEveryInstruction` shows that no kill causes a refusal.

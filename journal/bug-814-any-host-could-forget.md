@@ -1,6 +1,6 @@
 # Bug 814: Any host with the secret could destroy a paused host's pages
 
-Status: fixed. Found by: an independent check of the promises, from the documents.
+Status: partly fixed. Found by: an independent check of the promises, from the documents.
 
 **How it showed.** A device was paused until its leases ran out. A caller at a third address sent its donors what `spillway forget` sends, and each deleted its slabs. X3 forbids that.
 
@@ -12,4 +12,4 @@ A key that only operators have would keep the one command, but is one more secre
 
 **Cost.** For a host that is gone, `forget` must be run on each donor that holds its slabs. It names them. Hosts behind one NAT still count as one.
 
-**Test.** `test_another_hosts_secret_deletes_nothing` fails without the fix.
+**Test.** `test_another_hosts_secret_deletes_nothing` fails without the fix. `test_nor_does_one_that_shares_the_volumes_address` is expected to fail.

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import MIB, wait_until
-from harness.checks import assert_same
+from harness.checks import KnownFailure, assert_same, known_failure_if
 from harness.program import PAGE
 from harness.reboot import PROMISED, held_bytes
 
@@ -70,7 +70,9 @@ def test_a_copy_from_before_the_last_revival_is_refused_without_a_witness(cluste
         start()
 
 
-@pytest.mark.parametrize("put_back", ["every_file", "one_stripe", "without_truncating"])
+@pytest.mark.parametrize("put_back", ["every_file", "one_stripe", "without_truncating", pytest.param(
+    "without_either_witness", marks=pytest.mark.xfail(
+        raises=KnownFailure, reason="bug 801: a folder with no witness looks like an upgrade"))])
 def test_a_later_copy_is_refused_in_a_new_ipc_namespace(cluster, state, start_device, tmp_path, put_back):
     def start():
         return start_device(cluster[0], SIZE, state=state, wrapper=["unshare", "--ipc"])
@@ -84,9 +86,11 @@ def test_a_later_copy_is_refused_in_a_new_ipc_namespace(cluster, state, start_de
     for file in backup.glob("stripe-0" if put_back == "one_stripe" else "*"):
         keep_length = ["conv=notrunc"] * (put_back == "without_truncating")
         subprocess.run(["dd", f"if={file}", f"of={state / file.name}", *keep_length], check=True)
+    if put_back == "without_either_witness":
+        (state / "witness").unlink()
     for _ in range(2):
         with pytest.raises(RuntimeError, match="put back from"):
-            start()
+            known_failure_if(start().connect().pread(PAGE, 0) == b"a" * PAGE)
 
 
 def test_new_attributes_are_not_taken_for_a_copy(cluster, state, start_device):

@@ -8,7 +8,7 @@ import struct
 import pytest
 
 from harness import MIB, wait_until, wire
-from harness.checks import assert_same
+from harness.checks import KnownFailure, assert_same, known_failure_if
 from harness.reboot import PROMISED, await_record, cut_power, held_bytes
 
 SIZE = 8 * MIB
@@ -165,20 +165,31 @@ def paused_device(cleanup, cluster, start_device):
     return check
 
 
-def test_another_hosts_secret_deletes_nothing(cleanup, cluster, paused_device):
+@pytest.fixture
+def is_obeyed(cleanup, cluster, paused_device):
+    """Tells a donor, from some address, to forget the paused volume."""
     secret = (cluster.directory / "secret").read_bytes().strip()
     [borrower] = cluster[0].status()["borrowers"]
 
-    def is_obeyed(donor, source):
+    def tell(donor, source):
         caller = wire.Caller(donor, secret, source, role=wire.WITNESS)
         cleanup.callback(caller.socket.close)
         caller.send(wire.FAREWELL, flags=wire.FORGET,
                     body=struct.pack("<120sq", b"\0host0", borrower["volume_id"]))
         return caller.receive().body != b""
 
+    return tell
+
+
+def test_another_hosts_secret_deletes_nothing(cluster, paused_device, is_obeyed):
     assert not any([is_obeyed(donor, "127.254.0.1") for donor in cluster[1:]])
     assert is_obeyed(cluster[1], wire.address_of(cluster[1].status()["listen"])[0])
     paused_device()
+
+
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 814: hosts behind one NAT count as one")
+def test_nor_does_one_that_shares_the_volumes_address(cluster, is_obeyed):
+    known_failure_if(is_obeyed(cluster[1], "127.0.0.1"))
 
 
 def test_it_spares_the_volumes_of_a_host_that_has_been_renamed(cluster, paused_device):
