@@ -10,4 +10,4 @@ Status: fixed on cgroup v2. Found by: an independent check of containers.
 
 **What is left.** On cgroup v1 this is done only for writes that lack room, for the reason given there.
 
-**Test.** `test_a_cgroup_that_is_being_reclaimed_from_can_be_removed`. `test_a_job_that_is_killed_behind_silent_donors_ends_on_cgroup_v1` is expected to fail.
+**Test.** `test_a_cgroup_that_is_being_reclaimed_from_can_be_removed`. `test_a_killed_job_ends_within_30_seconds_on_cgroup_v1` is expected to fail.

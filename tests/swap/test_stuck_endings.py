@@ -50,13 +50,17 @@ def test_a_cgroup_that_is_being_reclaimed_from_can_be_removed():
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 830: on cgroup v1 only writes that lack room give way")
-def test_a_job_that_is_killed_behind_silent_donors_ends_on_cgroup_v1():
+@pytest.mark.parametrize("obstacle, lend", [
+    pytest.param("kill -STOP $(cat /var/tmp/cluster/host[1-9]/agent.pid)", "256M", id="silent_donors", marks=pytest.mark.xfail(
+        raises=KnownFailure, reason="bug 830: on cgroup v1 only writes that lack room give way")),
+    pytest.param("await \"spillway status | grep -q 'waiting for room' || ! sleep 1\"", "32M", id="full_pool", marks=pytest.mark.xfail(
+        raises=KnownFailure, reason="bug 1095: cgroup v1 has a killed thread write again and again"))])
+def test_a_killed_job_ends_within_30_seconds_on_cgroup_v1(obstacle, lend):
     commands = """
         mkdir /tmp/hog
         spillway run --memory 96M -- page_checker hold anonymous 320 /tmp/hog &
         await "grep -q '^pswpout [1-9]' /proc/vmstat"
-        kill -STOP $(cat /var/tmp/cluster/host[1-9]/agent.pid)
+    """ + obstacle + """
         program=$(pidof page_checker)
         is_stuck() { grep -q try_to_free_ /proc/$program/stack; }
         await "is_stuck && sleep 3 && is_stuck"
@@ -66,6 +70,6 @@ def test_a_job_that_is_killed_behind_silent_donors_ends_on_cgroup_v1():
         ! kill -0 $program || verdict=3
         echo "script ended with status $verdict"; reboot -n -f
     """
-    status = run_checks("adviser.sh", commands, "6.1", ["nbd"], cluster=NO_DISK, processors=2)
+    status = run_checks("adviser.sh", commands, "6.1", ["nbd"], cluster=[*NO_DISK, "--lend", lend], processors=2)
     known_failure_if(status == 3)
     assert status == 0
