@@ -150,7 +150,7 @@ void Adviser::take_released_on_again() {
 
 Adviser::Containers::iterator Adviser::drop(Containers::iterator container) {
   const uint64_t id = container->first;
-  remove_drop_in(container->second->path());
+  remove_drop_in(container->second->path(), id);
   if (!container->second->status().pod.empty()) {
     raised_pods_.add(container->second->path().parent_path());
   }

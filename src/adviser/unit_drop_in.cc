@@ -1,5 +1,7 @@
 #include "adviser/unit_drop_in.h"
 
+#include <sys/stat.h>
+
 #include <map>
 
 #include "adviser/record.h"
@@ -41,10 +43,12 @@ Status add_drop_in(const Cgroup& cgroup) {
                                   cgroup.path().string(), section));
 }
 
-void remove_drop_in(const Path& cgroup) {
+void remove_drop_in(const Path& cgroup, uint64_t ended) {
+  struct stat status {};
+  const bool is_paged =
+      has_record(cgroup) && ::stat(cgroup.c_str(), &status) == 0 && status.st_ino != ended;
   const Path folder = drop_in_folder(cgroup);
-  if (!section_for(cgroup).empty() && !has_record(cgroup) &&
-      ::unlink((folder / kDropIn).c_str()) == 0) {
+  if (!section_for(cgroup).empty() && !is_paged && ::unlink((folder / kDropIn).c_str()) == 0) {
     ::rmdir(folder.c_str());
   }
 }

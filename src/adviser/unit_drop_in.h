@@ -9,8 +9,9 @@ namespace spillway::adviser {
 
 // It does nothing but for a unit of the system's own manager, on cgroup v2.
 Status add_drop_in(const Cgroup& cgroup);
-// Unless a cgroup at that path has a record.
-void remove_drop_in(const Path& cgroup);
+// Unless a cgroup at that path has a record. That of the cgroup with the id `ended` does not count,
+// since the kernel removes a cgroup's files well before its directory.
+void remove_drop_in(const Path& cgroup, uint64_t ended = 0);
 // The same for all, since containers may have ended while no agent ran.
 void remove_stale_drop_ins();
 
