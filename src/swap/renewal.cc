@@ -102,6 +102,8 @@ class Renewal {
     }
     if (check_pages_fit_present_limits(returning) && (is_version2_ || takes_all_)) {
       signs_.writes_may_fail_until = monotonic_now() + 2 * kFullPoolCheckInterval;
+    } else if (is_version2_) {
+      renewal_must_stop = true;  // The kernel would kill at that limit.
     }
     if (!is_version2_ && !takes_all_ && !renewal_must_stop && !folder::has(folder::kUnreachable) &&
         connect_local(settings_.agent_socket, 0s) && check_pages_fit_their_cgroups()) {
