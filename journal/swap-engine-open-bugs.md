@@ -10,4 +10,4 @@ None has an expected failure among the tests yet.
 | 366 | A loop device does not survive the death of the server, its standby and the agent at once. It now survives that of any two: the agent copies the connections with `pidfd_getfd`, and `swap recover` copies them from there. | An expected failure in `test_server_faults.py`. | systemd's store of descriptors. |
 | 367 | `attach` can let go while pages are still in swap. | The promise check `swap_contract`: with donors then paused, the program waited. | Its check lets 512 KiB for each processor pass, and one round of reading misses what is forked or moved meanwhile. It now goes on until three rounds find nothing. Unmapped tmpfs files within that slack remain. |
 | 368 | A stalled page-in does not show in the status. | The promise check `swap_figures`, with a stall of 7 s. | Fixed: the adviser looks for a thread that sleeps in a page-in. The test is `shows_a_stalled_page_in`. |
-| 369 | A modelled host turns swap on for its first container, which takes 0.4 s. One that is discovered does not wait for that. | The promise check `swap_next_jobs`: killed 50 ms before `swapon`. | With `attach_under` it is now turned on at the start, as on a real host. The agent does not wait for that before it says that it is ready. |
+| 369 | A modelled host turns swap on for its first container, which takes 0.4 s. One that is discovered does not wait for that. | The promise check `swap_next_jobs`: killed 50 ms before `swapon`. | With `attach_under` it is now turned on at the start, as on a real host. The agent tells systemd that it is ready only after that, so runtimes that start after the service find swap on (`tests/package/test_first_start.py`). That start takes as much longer. `cluster up` does not wait. |

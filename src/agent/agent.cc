@@ -145,7 +145,9 @@ void Agent::start_swap_engine() {
   if (config_.terms.engine != EngineKind::kSwap) {
     swap_->turn_off_once_unused();
   } else if (is_wanted_now) {
-    swap_->need_swap([](const Status&) {});  // Each container is told again if this fails.
+    awaits_first_swap_ = !config_.attach_scope.roots.empty() && !swap::folder::is_created();
+    // Each container is told again if this fails.
+    swap_->need_swap([this](const Status&) { awaits_first_swap_ = false; });
   }
   swap_containers_.emplace(loop_, config_, *swap_, local_loans_, [this](const LoanGrant& grant) {
     const uint32_t areas = swap_->areas();

@@ -24,6 +24,10 @@ class Agent {
   // The control socket appears last: once it exists, everything is served.
   static Result<std::unique_ptr<Agent>> start(EventLoop& loop, AgentConfig config);
 
+  // Whether `attach_under` still waits for the first attempt to turn swap on. A container that it
+  // found now could be killed at its limit.
+  bool awaits_first_swap() const { return awaits_first_swap_; }
+
   // Reads the configuration again, for the secrets and the peers; the rest needs a restart. If it
   // has an error, which is also logged, nothing changes.
   Status reload();
@@ -62,6 +66,7 @@ class Agent {
   std::vector<std::string> needs_restart_;
   swap::Settings wanted_swap_ = config_.swap;  // As of the last reload.
   RackSource rack_source_ = RackSource::kConfiguration;
+  bool awaits_first_swap_ = false;
   LocalLoans local_loans_;
   Fd pid_file_;
   std::unique_ptr<SystemEnvironment> system_;

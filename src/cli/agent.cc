@@ -52,6 +52,9 @@ Result<int> run_agent(const AgentOptions& options) {
   const Path socket = config.socket;
   TRY_ASSIGN(const auto agent, Agent::start(*loop, std::move(config)));
   const auto cleanup = start_engine_cleanup(*loop, socket);
+  while (received == 0 && agent->awaits_first_swap()) {
+    loop->turn(Duration::max());
+  }
   notify_ready();
   while (received == 0) {
     loop->turn(Duration::max());
