@@ -658,3 +658,8 @@ planted errors. **No read was wrong, and no page lost within the model.** F24 to
 
 **Not run on the swap,** for lack of time: `calls`, `rare_calls`, `late_calls`, `rare_calls_amid_faults_1`, `old_disks`, `disk_copy_losses`, `figures`, `late_loans`, `stopped_jobs_loan`, `found_containers`,
 `hooked_containers`, `next_jobs`, `signals`, `waits_across_pauses` and `rejected`. Of those, `disk_copy_losses` and `rejected` have never run there. Nothing after 42bb7f7 was checked.
+
+## With the stricter checker of bug 902, seeds 106001 to 106003
+
+27 scenarios ran on two busy cores, most on 9b7cce4d. New are `last_copies`, and on swap `hostile_container`, `local_user`, `nested_containers` and `loans_across_restarts`.
+All held, but for B5 in `swap_freed` on 55f0d584 ([bug 444](bug-444-dead-pages-beside-a-busy-survivor.md)). The new guests of `test_swap_guests.py` found bugs 1060, 1061 and 1068.

@@ -162,14 +162,9 @@ def hostile_borrower(rig):
     other.restart(empty_disk=True)
 
 
-def hostile_container(rig):
-    """A container looks for the secret and into its pager, and another borrows without end."""
-    rig.trying("X4")
-    home, _ = rig.cluster([0, 1, 2], slab=2 * M)
-    Program(rig, "heap")
-    run = [SPILLWAY, "run", "--memory", "48M", "--agent", home.socket]
-    # The shell's process id becomes the pager's.
-    script = 'exec "$@" $$'
+def look_around(rig, run, pid):
+    """A container looks for the secret, and into that process. `$$` stands for its own `run`."""
+    script = f'exec "$@" {pid}'
     spy = rig.spawn(
         "spy",
         "sh",
@@ -188,10 +183,23 @@ def hostile_container(rig):
     found = spy.communicate(timeout=90)[0].strip()
     rig.saw("B7", "the status of a program that reads its own mappings", spy.returncode, "==", 0)
     rig.saw("X4", "secrets, files of its pager's and descriptors found", found, "==", "0 [] []")
+
+
+def start_glutton(rig, run):
     limits = ["--name", "glutton", "--borrow-limit", "32M", "--disk-limit", "16M"]
     rig.spawn(
         "glutton", *run, *limits, "--", rig.tools / "paged", "hold", 400, 1, 1, 0, stdout=PIPE
     )
+
+
+def hostile_container(rig):
+    """A container looks for the secret and into its pager, and another borrows without end."""
+    rig.trying("X4")
+    home, _ = rig.cluster([0, 1, 2], slab=2 * M)
+    Program(rig, "heap")
+    run = home.words("run", "--memory", "48M")
+    look_around(rig, run, "$$")
+    start_glutton(rig, run)
     own = lambda: next((b for b in home.status()["borrowers"] if b["name"] == "glutton"), {})
     rig.saw(
         "X4", "it is made to wait", until(lambda: own().get("waiting_for_room"), 60), "==", True
@@ -202,9 +210,10 @@ def hostile_container(rig):
     rig.saw("X4", "what it has on disk", own().get("disk_bytes"), "<=", 16 * M)
 
 
-def local_user(rig):
+def local_user(rig, start_programs=lambda: None):
     """Another user gives orders, calls a device, and passes the agent a socket that lingers."""
     _, (donor, _) = rig.cluster([0, 1, 2])
+    start_programs()
     disk = Device(rig, 16 * M).do("fill")
     program = shutil.copy(SPILLWAY, rig.scratch)
 

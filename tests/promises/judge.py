@@ -20,8 +20,9 @@ SURVIVES = {
     "4+2": (2, 3),
 }  # Any so many donors; or a rack, of at least so many.
 # These forbid a loss within the model too, from when a scenario says that it tries them.
-ON_TRIAL = {"B8", "F17", "F19", "F20", "M7", "M8", "M9", "G16", "X1", "X3", "X4"}
-ON_TRIAL |= {"F21", "F22", "F23", "F24", "F25", "F26", "F27", "M11", "R1", "W1"}
+ON_TRIAL = {"B8", "F17", "F19", "F20", "M7", "M8", "M9", "G16", "X1", "X3", "X4", "X5"}
+ON_TRIAL |= {"F21", "F22", "F23", "F24", "F25", "F26", "F27", "F29", "M11", "R1", "W1"}
+SUMMED = "degraded_bytes", "lost_bytes", "pages_lost", "stored_bytes", "pages_damaged"
 CUT_OFF = -2  # In place of an errno: the device was killed on purpose before it answered.
 
 
@@ -38,10 +39,7 @@ def combined(status, name, volumes):
         "waiting_for_room": any(each["waiting_for_room"] for each in listed),
         "stall_reason": "waiting for swap" if container.get("waiting") else max(reasons),
         "pages_out": container.get("paged_out_bytes", 0) // 4096,
-        **{
-            key: sum(each[key] for each in listed)
-            for key in ("degraded_bytes", "lost_bytes", "stored_bytes", "pages_damaged")
-        },
+        **{key: sum(each[key] for each in listed) for key in SUMMED},
     }
 
 
@@ -80,7 +78,7 @@ class Verdicts:
 
 def in_force(record, borrower, figures):
     """From each time on, the promises that forbid this volume to lose a page. Once lapsed, a promise stays so
-    for a program, and for a device until that is whole again.
+    until the volume is whole again, and has lost nothing.
 
     Faults add up until a status that was asked for after them has said that the volume is whole.
     Where hosts have zones, a zone takes the place of a rack.
@@ -90,9 +88,9 @@ def in_force(record, borrower, figures):
     allowed, tried = {"B1", "B4", "B6", "F1", "F2", "F9", "M2", "M4", "S1", "S3"}, {"B1"}
     allowed |= ON_TRIAL
     at_first = set(allowed)
-    lost, reclaimed, drained, slow, last_fault = set(), set(), set(), set(), 0
+    lost, reclaimed, drained, last_fault = set(), set(), set(), 0
     wholes = [
-        {"e": "whole", "t": status["done"], "asked": status["t"], "lost": own["lost_bytes"]}
+        {"e": "whole", "t": status["done"], "asked": status["t"], "figures": own}
         for status, own in figures
         if own["responsive"] and not own["degraded_bytes"]
     ]
@@ -121,8 +119,9 @@ def in_force(record, borrower, figures):
             continue
         if kind == "whole" and e["asked"] > last_fault:
             lost, reclaimed = set(), set()
-            # A program may yet touch a page that it was told of as lost.
-            if "size" in borrower and not e["lost"]:
+            # A program may yet touch a page whose read has failed, though the volume has let it go.
+            poisoned = "size" not in borrower and e["figures"]["pages_lost"]
+            if not e["figures"]["lost_bytes"] and not poisoned:
                 allowed = set(at_first)
         elif kind == "let go" and e["name"] == name:
             return timeline + [(e["t"], {"G8"})]
@@ -134,16 +133,12 @@ def in_force(record, borrower, figures):
             drained.add(e["host"])
         elif kind == "offer":
             drained.discard(e["host"])
-        elif kind in ("fault", "over") and e["kind"] == "slow disk":
-            (slow.add if kind == "fault" else slow.discard)(e["who"])
         elif kind == "fault" and e["kind"] not in ("loss", "crowded cores"):
             tried.add("F1")
         elif kind in ("reclaim", "raw reclaim") and e["host"] != borrower["host"]:
             reclaimed.add(e["host"])
             tried.add("F9")
             last_fault = max(last_fault, e["t"] + e["seconds"])
-            if e["host"] in slow:  # The documents count that as a loss.
-                allowed -= {"F1", "F2"}
         elif kind == "loss":
             tried |= {"M2"} if drained & set(e["hosts"]) else set()
             hosts = set(e["hosts"]) - drained - {borrower["host"]}
@@ -154,16 +149,20 @@ def in_force(record, borrower, figures):
             tried |= {"F2", "B6"} | (
                 {"S3"} if len(lost) > 1 and len({racks[h] for h in lost}) == 1 else set()
             )
-            allowed -= {"F1", "F9"} | ({"B6"} if len(lost) > 1 else set())
-            gone = lost | reclaimed
-            if len(gone) > most and not (
-                len({racks[h] for h in gone}) == 1 and borrower["racks"] >= racks_needed
+            allowed -= {"F1"} | ({"B6"} if len(lost) > 1 else set())
+            if len(lost) > most and not (
+                len({racks[h] for h in lost}) == 1 and borrower["racks"] >= racks_needed
             ):
-                allowed -= {"F2", "S3", "M2", "M4", "B4", "S1"} | ON_TRIAL
+                allowed -= {"F2", "F9", "S3", "M2", "M4", "B4", "S1"} | ON_TRIAL
         if len(lost | reclaimed) > 1:
             allowed.discard("B1")
         timeline.append((e["t"], allowed & tried))
     return timeline
+
+
+def until_next_fault(record, events):
+    faults, finish = [e["t"] for e in record.of("fault")], record.events[-1]["t"]
+    return [(e["t"], min([t for t in faults if t > e["t"]] + [finish])) for e in events]
 
 
 class Client:
@@ -176,7 +175,9 @@ class Client:
             borrower,
             borrower["name"],
         )
-        self.timeline, self.calms = in_force(record, borrower, figures), calms
+        self.timeline = in_force(record, borrower, figures)
+        # A fault that a scenario leaves in force for good excuses no stall of the last sweep.
+        self.calms = calms + until_next_fault(record, record.of("last sweep", name=self.name))
         self.times = numpy.array([t for t, _ in self.timeline])
         self.end = next(iter(record.of("end", name=self.name)), None)
         self.label = f"{self.name} ({borrower['protection']})"
@@ -417,7 +418,7 @@ class ProgramClient(Client):
                 "",
             )
             add(
-                own | {"B7"},
+                own | {"B7"} | ({"F5"} if status is None else set()),
                 status == 0,
                 f"{label} hangs" if status is None else f"{label} ends with {status}. {why[:120]}",
             )
@@ -483,6 +484,33 @@ def judge_lending_after_reclaims(record, add):
             add(["B3", "F13"], e["lent_bytes"] <= most[host], f"{host} lends again after a reclaim")
 
 
+def judge_counted_reclaims(record, add):
+    """Also of reclaims that nobody has ordered: 2 s later, what is lent past the offer is overdue."""
+    usual = {e["host"]: e["settings"].get("lend", 0) for e in record.of("host")}
+    counted, ended, lowered, most, since = Counter(), {}, set(), {}, {}
+    for e in record.of("status", "offer", "fault", "raw reclaim"):
+        host = e.get("host") or e.get("who")
+        if host not in usual:
+            continue
+        if e["e"] == "raw reclaim":
+            ended[host] = e["done"]
+        elif e["e"] == "offer" or e.get("kind") == "drain":  # Neither has a deadline.
+            (lowered.add if e.get("bytes", -1) < usual[host] else lowered.discard)(host)
+            since.pop(host, None)
+        elif e.get("kind") == "pause":
+            since.pop(host, None)
+        elif e["e"] == "status":
+            if e["reclaims"] > counted[host] and host not in lowered:
+                most[host], since[host] = 0, ended.pop(host, e["done"] + 2)
+            counted[host], most[host] = e["reclaims"], max(most.get(host, 0), e["offer_bytes"])
+            if e["t"] >= since.get(host, math.inf):
+                add(
+                    ["B3", "F13"],
+                    e["lent_bytes"] <= most[host] + e["overdue_bytes"],
+                    f"{host} lends past its offer after a reclaim",
+                )
+
+
 def times_without_faults(record):
     """Each lasts from a calm, or from when all faults since have ended, until the next fault."""
     changes = [(e["t"], e["e"], (e.get("kind"), e.get("who"))) for e in record.of("calm", "fault", "over")]
@@ -530,8 +558,8 @@ def judge_statuses(record, add):
             all(b["disk_bytes"] <= own.get("disk_limit", math.inf) for b in e["borrowers"]),
             f"{host} is past disk_limit",
         )
-        if e["reclaims"] and host not in unsound:
-            add(["F9"], not e["dropped_bytes"], f"{host} has dropped slabs, with a sound disk")
+        if e["reclaims"]:
+            add(["F9"], not e["dropped_bytes"], f"{host} has dropped slabs")
         if e["reclaims"] and not (own.get("park_limit") == 0 or own.get("unsaved_limit")):
             # Also of the reclaims that nobody has ordered, and so nobody has timed.
             add(["B3"], not e["late_reclaims"], f"{host} counts a late reclaim")
@@ -544,7 +572,7 @@ def judge_statuses(record, add):
         for name in deaths if held[host] else ():
             if e["t"] > deaths[name]["t"] + 30:
                 lent, parked = (
-                    tenants.get(name, {}).get(key, 0) // M for key in ("lent_bytes", "parked_bytes")
+                    tenants.get(name, {}).get(key, 0) / M for key in ("lent_bytes", "parked_bytes")
                 )
                 disk = (
                     "failed"
@@ -556,14 +584,13 @@ def judge_statuses(record, add):
                 add(
                     ["B5"],
                     not lent + parked,
-                    f"{deaths[name]['how']}: a donor with {disk} disk keeps {lent} MiB in memory and {parked} on disk",
+                    f"{deaths[name]['how']}: a donor with {disk} disk keeps {lent:g} MiB in memory and {parked:g} on disk",
                 )
 
 
 def judge(record, verdicts):
     verdicts.scenario, add = record.name, verdicts.add
-    faults, finish = [e["t"] for e in record.of("fault")], record.events[-1]["t"]
-    calms = [(e["t"], min([t for t in faults if t > e["t"]] + [finish])) for e in record.of("calm")]
+    calms = until_next_fault(record, record.of("calm"))
     faultless = times_without_faults(record)
     figures, statuses = defaultdict(list), record.of("status")
     for status in statuses:
@@ -590,6 +617,7 @@ def judge(record, verdicts):
                 add(["F5"], first <= 30, f"{client.label} is still degraded after {first:.0f} s")
     judge_reclaims(record, add)
     judge_lending_after_reclaims(record, add)
+    judge_counted_reclaims(record, add)
     judge_statuses(record, add)
     for e in record.of("drain", status=0):
         add(["M1"], not e["holds"], f"{e['host']} holds {e['holds']} bytes after its drain")

@@ -1,4 +1,5 @@
 """Donors that keep slabs rather than drop them: late reclaims, unparking, and `spillway forget`."""
+from contextlib import nullcontext
 from time import monotonic as now, sleep
 
 from .revivals import held_for
@@ -34,6 +35,26 @@ def late_reclaims(rig):
     with donors[0].disk_hung(), donors[1].disk_hung(), disk.do("fill").paused():
         together(reclaim, donors)
     memory_returns(donors)
+
+
+def last_copies(rig):
+    """Under each way of saving, all holders reclaim at once. Then one dies, and the last reclaims."""
+    rig.trying("F9")
+    rig.trying("F29")
+    for settings in {}, {"park_limit": 0}, {"unsaved_limit": 64 * M}:
+        for borrower_is_paused in False, True:
+            # With no third donor and no local disk, the pages have nowhere else to go.
+            _, donors = rig.cluster([0, 1, 2], disk_limit=0, **settings)
+            disk = Device(rig, 8 * M).do("fill")
+            for dead, holders in ([], donors), (donors[:1], donors[1:]):
+                with disk.paused() if borrower_is_paused else nullcontext():
+                    rig.lose(dead)
+                    together(Host.raw_reclaim, holders)
+                    rig.saw("F9", "what its holders keep", held_for(disk, holders), ">", disk.size - 1)
+                together(lambda host: host.start(empty_disk=True), dead)
+                rig.settle()
+                disk.do("sweep")
+            rig.finish()
 
 
 def unparking(rig):
@@ -79,4 +100,4 @@ def forgetting(rig):
     rig.settle()
 
 
-ALL = [late_reclaims, unparking, forgetting]
+ALL = [late_reclaims, last_copies, unparking, forgetting]

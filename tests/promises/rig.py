@@ -51,6 +51,12 @@ def shell(*command, **options):
     )
 
 
+def build_program(name, folder):
+    source = Path(__file__).with_name("programs") / f"{name}.c"
+    kind = ["-shared", "-fPIC"] if name == "fast_clock" else ["-pthread"]
+    shell("cc", "-O2", "-w", "-D_GNU_SOURCE", *kind, source, "-o", f"{folder}/{name}")
+
+
 def together(function, things):
     things = list(things)
     with ThreadPoolExecutor(max(len(things), 1)) as pool:
@@ -536,6 +542,7 @@ class Device(Borrower):
 
     def finish(self):
         if self.client:
+            self.rig.log("last sweep", name=self.name)
             self.do("sweep")
         self.ended = True
         self.rig.log("end", name=self.name, status=self.process.poll())

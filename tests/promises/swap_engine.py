@@ -3,7 +3,7 @@
 A machine has one swap, so only the first host has programs, and they share its protection. All else
 on the machine shares that swap too. So nothing here kills or pauses the swap server, or goes beyond
 the fault model: revivals.py does the first to a volume and its block layer, and
-tests/swap/test_server_faults.py does both in guests.
+test_swap_guests.py and tests/swap/test_server_faults.py do both in guests.
 """
 import contextlib
 import os
@@ -14,7 +14,7 @@ from time import sleep
 from harness import machine_swap
 
 from . import donor_disks, late_triggers, operations, pager_triggers, scenarios, triggers
-from . import fleet, volume_triggers
+from . import attacks, fleet, volume_triggers
 from .rig import EVERYTHING, M, SPILLWAY, Attached, Device, Host, Program, together, until
 from .scenarios import PROTECTIONS, hold
 
@@ -93,7 +93,7 @@ def freed(rig):
     sleep(30)
     # A resident page may keep its copy in swap. The slack is that of volume.md, for each area.
     needed = int((survivor.cgroup() / "memory.memsw.usage_in_bytes").read_text())
-    allowed = 2 * int(1.35 * needed + len(AREAS) * 4 * M)
+    allowed = 2 * int(1.28 * needed + len(AREAS) * 4 * M)
     rig.saw("B5", "what donors hold beside a survivor", held_for_swap(donors), "<=", allowed)
     survivor.finish()
     until(lambda: not held_for_swap(donors) or sleep(0.5), 30)
@@ -173,6 +173,51 @@ def off_and_on(rig):
     Program(rig, "heap")
 
 
+def hostile_container(rig):
+    """A container looks into its `run`, the agent and the server, and another borrows without end."""
+    rig.trying("X4")
+    home, _ = rig.cluster([0, 1, 2], slab=2 * M)
+    Program(rig, "heap")
+    run = home.words("run", "--memory", "48M")
+    for pid in "$$", home.process.pid, machine_swap.server_pid():
+        attacks.look_around(rig, run, pid)
+    attacks.start_glutton(rig, run)
+    own = lambda: next((c for c in home.status()["containers"] if c["name"] == "glutton"), {})
+    rig.saw("X4", "it is made to wait", until(lambda: own().get("waiting"), 60), "==", True)
+    sleep(2)
+    for promise in "X4", "F19":
+        rig.saw(promise, "what it has in swap", own().get("swapped_bytes"), "<=", (32 + 16) * M)
+    rig.saw("G6", "what it has resident", own().get("resident_bytes"), "<=", (48 + 8) * M)
+
+
+def local_user(rig):
+    """Another user gives orders to a donor of the swap, and passes it a socket that lingers."""
+    rig.trying("X5")
+    attacks.local_user(rig, lambda: Program(rig, "heap"))
+
+
+def loans_across_restarts(rig):
+    """An agent restarts, with and without its runtime folder, while a loan can hardly leave."""
+    home, donors = rig.cluster([0, 1, 2], ext4=(0,), special={0: {"lend_locally": 1024 * M}})
+    scenarios.lend_at_home(rig, ["hold"])[0].finish()  # Now the agent has measured its disk.
+    for meanwhile in lambda _: None, late_triggers.empty_runtime_folder:
+        (program,) = scenarios.lend_at_home(rig, ["hold"])
+        held = lambda: int((program.cgroup() / "memory.usage_in_bytes").read_text()) > 72 * M
+        rig.saw("L1", "a loan is held", held(), "==", True)
+        together(lambda h: h.lend(0), donors)
+        with home.disk_slow(2 * M):
+            rig.lose([home])
+            meanwhile(home)
+            home.start()
+            status = home.command("reclaim", "1T").returncode
+            rig.saw("L3", "reclaim succeeds while the loan is held", held() and not status, "==", False)
+        together(Host.lend, donors)
+        until(lambda: not held(), 10)
+        rig.saw("L3", "it is held 10 s after it could leave", held(), "==", False)
+        rig.settle()
+        program.finish()
+
+
 TWO_COPIES = ["2"]  # For scenarios whose programs have that under the pager.
 USING_THE_SWAP = [
     on_swap(scenarios.disturb),
@@ -211,6 +256,10 @@ USING_THE_SWAP = [
         off_and_on,
         herd_of_programs,
         storm_under_programs,
+        hostile_container,
+        local_user,
+        loans_across_restarts,
+        late_triggers.nested_containers,
         fleet.own_rack,
         triggers.rejected,
         volume_triggers.swamped_links,

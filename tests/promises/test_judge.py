@@ -18,25 +18,29 @@ def reclaim(lent_after):
 
 def status(lent, offer):
     return {"e": "status", "t": 5, "host": "b", "borrowers": [], "tenants": [], "reclaims": 0,
-            **donor(lent, offer)}
+            "dropped_bytes": 0, "late_reclaims": 0, "overdue_bytes": 0, **donor(lent, offer)}
 
 
 @pytest.fixture
 def broken(tmp_path):
-    """Takes events and a device's requests, and gives the promises that they break."""
+    """Takes events, a device's requests and a program's output, and gives the promises that they break."""
 
-    def promises(events=(), requests=()):
+    def promises(events=(), requests=(), said=()):
         start = [
-            *({"e": "host", "host": name, "rack": name, "settings": {}} for name in "ab"),
+            *({"e": "host", "host": name, "rack": name, "settings": {"lend": 8 * M}} for name in "ab"),
             {"e": "offer", "host": "b", "bytes": 8 * M},
             {"e": "calm"},
             {"e": "borrower", "name": "d", "volumes": ["d"], "host": "a", "protection": "2",
              "racks": 2, "size": M},
+            {"e": "borrower", "name": "p", "volumes": ["p"], "host": "a", "protection": "2",
+             "racks": 2, "promise": "G1", "limit": M},
         ]
         (tmp_path / "events").write_text("\n".join(
             json.dumps({"t": 1, "done": e.get("t", 1), **e})
             for e in [*start, *events, {"e": "finished", "t": 100}]))
         (tmp_path / "d.nbd").write_text("\n".join(requests))
+        (tmp_path / "p.out").write_text("\n".join(map(json.dumps, said)))
+        (tmp_path / "p.log").touch()
         verdicts = Verdicts()
         judge(Record(tmp_path), verdicts)
         return set(verdicts.breaches)
@@ -76,3 +80,46 @@ def test_a_read_may_not_fail_once_the_volume_is_whole_again(broken):
     failed_read = ["> 1 10 R 0 16", "< 1 10 5"]
     assert not broken(losses, failed_read)
     assert "B1" in broken([*losses, {**status(0, 8), "borrowers": [own]}], failed_read)
+
+
+@pytest.mark.parametrize("failed_reads, is_breach", [(0, True), (1, False)])
+def test_nor_may_a_program_get_sigbus_unless_a_read_had_failed(broken, failed_reads, is_breach):
+    own = {"name": "p", "responsive": True, "degraded_bytes": 0, "lost_bytes": 0, "disk_bytes": 0,
+           "pages_lost": failed_reads}
+    events = [{"e": "host", "host": "c", "rack": "c", "settings": {}},
+              {"e": "loss", "t": 2, "hosts": ["b", "c"]}, {**status(0, 8), "borrowers": [own]}]
+    assert ("B1" in broken(events, said=[{"e": "signal", "t": 10, "number": 7, "doing": ""}])) == is_breach
+
+
+def test_a_fault_that_never_ends_excuses_no_stall_of_the_last_sweep(broken):
+    events = [{"e": "fault", "t": 2, "kind": "a stranger"}, {"e": "last sweep", "t": 9, "name": "d"}]
+    assert broken(events, ["> 1 10 R 0 16", "< 1 35 0 1:0"]) == {"F5"}
+
+
+@pytest.mark.parametrize("later, breaches", [
+    ({"t": 6}, set()), ({"t": 8, "overdue_bytes": M}, set()), ({"t": 8}, {"B3", "F13"})])
+def test_a_reclaim_that_nobody_has_ordered_ends_lending_too(broken, later, breaches):
+    reclaiming = {**status(1, 0), "reclaims": 1}
+    assert broken([reclaiming, {**reclaiming, **later}]) == breaches
+
+
+@pytest.mark.parametrize("loss_at", [1.5, 4])
+def test_a_reclaim_is_no_second_loss(broken, loss_at):
+    events = [{"e": "host", "host": "c", "rack": "c", "settings": {}}, reclaim(4),
+              {"e": "loss", "t": loss_at, "hosts": ["c"]}]
+    assert broken(events, ["> 1 10 R 0 16", "< 1 10 5"]) >= {"F2", "F9"}
+
+
+def test_nor_is_one_on_a_slow_disk_a_loss(broken):
+    events = [{"e": "fault", "t": 1.5, "kind": "slow disk", "who": "b"}, reclaim(4)]
+    assert broken(events, ["> 1 10 R 0 16", "< 1 10 5"]) >= {"F1", "F9"}
+
+
+def test_less_than_a_mebibyte_of_the_dead_counts(broken):
+    kept = {"name": "d", "lent_bytes": M // 2, "parked_bytes": 0}
+    events = [{"e": "death", "t": 2, "name": "d", "how": ""}, {**status(1, 8), "t": 33, "tenants": [kept]}]
+    assert broken(events) == {"B5"}
+
+
+def test_a_program_that_hangs_is_stuck(broken):
+    assert "F5" in broken([{"e": "end", "t": 99, "name": "p", "status": None, "peak": None}])
