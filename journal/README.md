@@ -134,5 +134,6 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [attacks](attacks.md) | Which fixes testers tried to break, and what they found. |
 | [limits-checked](limits-checked.md) | What a user of the manual found in waiting, renewal, huge pages and read-ahead. |
 | [stricter-referee](stricter-referee.md) | What the simulator no longer excuses. |
+| [weakened-promises](weakened-promises.md) | A verdict on each promise that was narrowed, and each fault test that was eased, up to ac820ce. |
 | [test-changes](test-changes.md) | Whether each test that changed beside a fix is as strict as before. |
 | [separate-machines](separate-machines.md) | The same on 24 virtual machines, and scaling to 128. |

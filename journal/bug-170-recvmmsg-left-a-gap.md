@@ -14,4 +14,4 @@ a move that ends half way, for want of memory or with its pager, would leave wro
 
 [Stops that left the thread in its call](bug-77-rest-of-a-write-went-to-another-file.md#the-attempt-that-was-undone) took the test from 48 failures in 48 runs to none, though not amid ignored signals. They made worse bugs too, and were undone. Mending them is left to try.
 
-**Test.** `recvmmsg_leaves_no_gap_in_a_busy_stream` in `test_stops.py` is expected to fail.
+**Test.** `recvmmsg_leaves_no_gap_in_a_busy_stream` in `test_stops.py`. `test_first_stop.py` shows what is left, as an expected failure.

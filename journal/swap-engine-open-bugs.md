@@ -1,6 +1,6 @@
 # Bugs 360 to 369: what building the swap engine left open
 
-None has an expected failure among the tests yet.
+Each now has [a file of its own](bugs.md).
 
 | bug | what is wrong | how it is known | what to try |
 |---|---|---|---|

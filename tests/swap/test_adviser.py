@@ -130,13 +130,14 @@ def test_a_container_that_fits_pages_nothing_and_costs_no_thread_or_process(clus
     assert [each["paged_out_bytes"] for each in cluster[0].status()["containers"]] == [0] * 4
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="at the lowest swappiness that can swap at all, the kernel takes a few pages")
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 1062: at the lowest swappiness that can swap at all, the kernel takes a few pages")
 def test_a_container_that_fits_pages_nothing_while_it_scans_a_file(cluster, run, tmp_path):
     with (tmp_path / "sparse").open("w") as file:
         file.truncate(512 * MIB)
     script = ("import sys; held = b'x' * (160 << 20); piece = bytearray(1 << 20)\n"
               "for _ in range(3):\n  file = open(sys.argv[1], 'rb', 0)\n  while file.readinto(piece): pass")
-    assert run(command=(sys.executable, "-c", script, file.name), limit=256 * MIB).finish().status == 0
+    outcome = run(command=(sys.executable, "-c", script, file.name), limit=256 * MIB).finish()
+    assert outcome.status == 0 and outcome.report["peak_remote_bytes"] < 80 * MIB  # Half of what it holds.
     known_failure_if(cluster[0].status()["totals"]["pages_out"] != 0)
 
 

@@ -36,7 +36,9 @@ def test_swap_comes_with_the_first_container_and_borrows_nothing_yet(cluster):
     before, written = len(machine_swap.areas()), machine_swap.pages_written()
     assert run_true(cluster[0]).returncode == 0
     assert len(machine_swap.areas()) == before + 4
-    assert cluster.lent_bytes() == 0 or machine_swap.pages_written() > written
+    lent = cluster.lent_bytes()
+    # A stranger's page can make its area lease the slack of volume.md: four stripes of two slabs.
+    assert lent <= min(machine_swap.pages_written() - written, 4) * 4 * 2 * cluster[1].status()["slab_bytes"]
 
 
 def test_a_second_host_is_told_who_has_the_swap(cluster):

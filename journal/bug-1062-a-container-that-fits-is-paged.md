@@ -1,0 +1,9 @@
+# Bug 1062: a container that fits is paged while page cache fills its limit
+
+Status: open. Found by: the swap engine's authors, who gave it no number.
+
+**How it shows.** A job holds 160 MiB under a limit of 256, and reads a large file. Some of its pages go to donors, against W6.
+
+**Cause.** Even at the lowest swappiness that can swap at all, the kernel takes a few such pages.
+
+**Test.** `test_a_container_that_fits_pages_nothing_while_it_scans_a_file` in `swap/test_adviser`, an expected failure. It fails outright if half of the job's memory leaves.

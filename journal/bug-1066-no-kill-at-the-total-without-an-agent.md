@@ -1,0 +1,9 @@
+# Bug 1066: under the swap engine, a container can pass its total while the agent is away
+
+Status: open. Found by: [a reading of the promises](weakened-promises.md).
+
+**How it shows.** With the agent paused, a job with a total of 24 MiB grows to 49, against G7.
+
+**Cause.** The adviser does the killing. The kernel's own stop is an eighth and 64 MiB higher, since its counts include what the total leaves out.
+
+**Test.** `total_holds_without_an_agent` in `swap/test_known_gaps`, an expected failure.

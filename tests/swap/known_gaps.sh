@@ -1,0 +1,137 @@
+# shellcheck shell=dash disable=SC2016,SC2154
+# Promises that the swap engine does not keep yet. test_known_gaps.py runs one of these after
+# adviser.sh, waiting.sh and scenes/common.sh.
+ln -s cluster/host0 /var/tmp/host # Where bug_shows looks for the log.
+
+has_ended() { ! kill -0 "$job"; }
+
+# An orderly end could wait for the device.
+end_at_once() {
+  echo "script ended with status 0"
+  reboot -n -f
+}
+
+call_waits_without_an_agent() {
+  start_run --memory 16M --borrow-limit 8M --disk-limit 4M
+  signal_agent STOP
+  send "load 48"
+  within 30 has_ended || end_at_once
+  ends_with 3 # The puppet's own verdict, which it has no memory left to print.
+  bug_shows "its read has failed"
+}
+
+total_holds_without_an_agent() {
+  start_run --memory 16M --total 24M
+  signal_agent STOP
+  send "grow 48"
+  await has_answered
+  [ "$(grep -c ok /run/answers)" != "$asked" ] || bug_shows "it has twice its total"
+  signal_agent CONT
+  ends_with 137
+}
+
+attach_leaves_no_file_in_swap() {
+  cgroup=$top/attached
+  mkdir "$cgroup"
+  echo 96M >"$cgroup/$limit_file"
+  start_puppet sh -c "$enter" "$cgroup" sh -c 'head -c 262144 /dev/urandom >/dev/shm/small && exec "$0"'
+  spillway attach --cgroup "$cgroup" --memory 16M 3>&- &
+  attach=$!
+  await "is_held_to 16"
+  await 'echo 16M >"$cgroup/memory.reclaim"; [ "$(grep -c -x -E "(shmem|swapcached) 0" "$cgroup/memory.stat")" = 2 ]'
+  kill $attach
+  within 30 "! kill -0 $attach" || end_at_once # It may refuse to let go.
+  signal_server STOP
+  (md5sum /dev/shm/small && touch /tmp/read) &
+  within 20 "[ -e /tmp/read ]" || bug_shows "the file is still in swap"
+  end_at_once
+}
+
+first_container_is_paged_once_the_agent_answers() {
+  mkdir "$top/jobs"
+  echo +memory >"$top/jobs/cgroup.subtree_control"
+  cgroup=$top/jobs/first
+  mkdir "$cgroup"
+  echo 16M >"$cgroup/$limit_file"
+  start_puppet sh -c "$enter" "$cgroup"
+  perform "grow 12"
+  spillway cluster up --dir /var/tmp/cluster --hosts 1 --racks 1 --lend 0 \
+    --set "$(printf 'engine = "swap"\nattach_under = "%s"' "$top/jobs")" 3>&-
+  send "grow 8"
+  await has_answered
+  grep -q -x "oom_kill 0" /proc/vmstat || bug_shows "the kernel has killed it"
+  ends_with 0
+}
+
+# write_through_a_ring LIMIT OPTION: it has 48 MiB of buffers. Sets $seconds.
+write_through_a_ring() {
+  seconds=$(date +%s)
+  spillway run --memory "$1" -- fio --name=ring --thread --ioengine=io_uring --iodepth=48 --bs=1M \
+    --rw=write --size=48M --filename=/var/tmp/written "$2" >/tmp/said 2>&1 &
+  job=$!
+  within 120 has_ended || bug_shows "it has not ended: $(spillway status | tail -n 1)"
+  seconds=$(($(date +%s) - seconds))
+  say "it took $seconds s"
+}
+
+deep_polling_ring_ends() {
+  spillway run --memory 16M -- true
+  write_through_a_ring 256M --sqthread_poll=1
+  ends_with 0
+  usual=$((seconds + 1))
+  rm /var/tmp/written
+  write_through_a_ring 32M --sqthread_poll=1
+  ends_with 0
+  [ "$seconds" -le $((usual * 5)) ] || bug_shows "it crawls"
+}
+
+pinning_more_than_the_limit_ends_in_a_kill() {
+  write_through_a_ring 32M --fixedbufs=1
+  ends_with 137
+}
+
+large_fallocates_keep_the_limit() {
+  start_puppet spillway run --memory 192M -- \
+    sh -c 'for name in 1 2 3 4 5 6; do fallocate -l 64M /dev/shm/$name || exit; done; exec "$0"'
+  read -r peak <"$(find "$top" -name "spillway-$job-*")/$peak_file"
+  [ "$peak" -le $((200 * MIB)) ] || bug_shows "its peak is $peak"
+  end_at_once
+}
+
+no_container_takes_all_of_the_swap() {
+  spillway run --memory 8M -- dd if=/dev/zero of=/dev/shm/hog bs=64k count=2048 &
+  await 'is_listed "waiting for swap"'
+  start_run --memory 16M
+  send "grow 20"
+  within 60 has_answered || bug_shows "it gets no swap"
+  perform check
+  end_at_once
+}
+
+loan_is_called_when_the_agent_stops() {
+  start_run --memory 16M
+  perform "grow 8"
+  await 'spillway status --json | grep -q "\"local_lent_bytes\": [1-9]"'
+  perform "grow 32" check
+  has_a_loan() { [ "$(cat "$cgroup/memory.current")" -gt $((24 * MIB)) ]; }
+  has_a_loan || fail "it uses no loan"
+  signal_agent TERM
+  within 30 "! has_a_loan" || bug_shows "it keeps its loan"
+  perform check
+  end_at_once
+}
+
+pod_keeps_to_its_limit_beside_files_that_were_left() {
+  start_pod pod --total 96M
+  for name in first second third; do
+    mkdir "$pod/$name"
+    echo 16M >"$pod/$name/$limit_file"
+    sh -c "$enter" "$pod/$name" sh -c 'until [ -e "/tmp/$0" ]; do usleep 100000; done
+      yes | head -c 11000000 >"/dev/shm/$0"' $name 3>&- &
+    await "grep -q . $pod/$name/cgroup.procs"
+    spillway attach --cgroup "$pod/$name" --bundle /tmp/bundle --total 96M --announce 3>&- | { read -r _ && touch /tmp/$name && cat; }
+  done
+  ends_with 0
+  wait "$attach"
+  within 30 '[ "$(cat "$pod/memory.current")" -le $((24 * MIB)) ]' || bug_shows "it holds $(cat "$pod/memory.current")"
+}
