@@ -46,6 +46,7 @@ def test_neither_another_user_nor_a_container_gets_at_the_swap(kernel):
     assert play("local_user", kernel, [shutil.which("setpriv")]) == 0
 
 
+@pytest.mark.long
 def test_nested_containers_are_paged():
     assert play("nested_containers", "6.12", [shutil.which("unshare")]) == 0
 
