@@ -175,7 +175,12 @@ uint32_t Layout::packers_pages() const {
 
 uint64_t Layout::room_for_moves_from(const Stripe& source) const {
   const uint64_t all = room(kAnyGrade);
-  return source.live_pages() <= all ? all : minus_or_zero(all, packers_pages());
+  if (source.live_pages() <= all) {
+    return all;
+  }
+  // Even one page may need a whole row.
+  const uint64_t spare = minus_or_zero(all, packers_pages());
+  return spare >= packers_pages() ? spare : 0;
 }
 
 uint64_t Layout::rows_to_spare(const Stripe& stripe) const {

@@ -31,6 +31,10 @@ def test_many_lost_pages_of_a_code_fail_instead_of_being_gathered_for_ever():
     assert failures(run_seeds(range(6391786, 6391787))) == []
 
 
+def test_a_move_with_less_than_a_row_to_spare_asks_for_room():
+    assert failures(run_seeds(range(1000005117, 1000005118))) == []
+
+
 @pytest.mark.sanitized
 def test_a_seed_replays_whatever_ran_before_it():
     verdicts = run_seeds(range(20))
