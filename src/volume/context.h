@@ -41,10 +41,10 @@ class Context {
 
   // For a new call. It is higher than any of an earlier process, and no lower than any of this one.
   uint32_t epoch() {
-    CheckedNumber& epoch = state.counters().epoch;
+    const CheckedNumber& epoch = state.counters().epoch;
     if (now() >= next_epoch_at_) {
       next_epoch_at_ = now() + kShortestEpoch;
-      epoch.increment();
+      state.raise_epoch();
     }
     CHECK(epoch.value() < kLastEpoch);
     return epoch.value();

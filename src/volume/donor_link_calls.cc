@@ -33,7 +33,6 @@ void DonorLink::connect() {
   const Claim claim{token_for(context_.credential, address_), context_.epoch(), Role::kOwner,
                     Name::of_volume(context_.options.name, context_.options.site.host,
                                     volume_id_for(context_.credential))};
-  context_.state.witness_epoch();
   Call::Caller& caller = *this;
   call_ =
       std::make_unique<Call>(context_.env.network.connect(address_),

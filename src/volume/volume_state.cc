@@ -66,10 +66,12 @@ Sealer VolumeState::new_sealer() const {
            &counters().write_blocks_taken}};
 }
 
-void VolumeState::witness_epoch() {
+void VolumeState::raise_epoch() {
+  const uint64_t next = counters().epoch.value() + 1;
   for (Witness* witness : witnesses_) {
-    witness->epoch.set(counters().epoch.value());
+    witness->epoch.raise_to(next);
   }
+  counters().epoch.set(next);
 }
 
 // Files that are ahead of a witness have since been used by a process that did not have it.

@@ -52,8 +52,8 @@ class VolumeState {
   Counters& counters() const { return changing_->counters; }
   // One that counts in the witnesses too.
   Sealer new_sealer() const;
-  // Call it whenever the epoch may have risen, or the files pass for newer than the witnesses.
-  void witness_epoch();
+  // In the witnesses first, or a kill could leave files that pass for newer than those.
+  void raise_epoch();
   // None for a new volume, and after the first call.
   std::optional<Remains> take_remains() { return std::exchange(remains_, std::nullopt); }
 

@@ -21,6 +21,12 @@ def copy_over(source, target):
     subprocess.run(["cp", "-aT", source, target], check=True)
 
 
+def a_changed_stripe(backup, state):
+    """Not always the first: a write that is late goes to another."""
+    return next(file.name for file in sorted(backup.glob("stripe-*"))
+                if subprocess.run(["cmp", "-s", file, state / file.name]).returncode != 0)
+
+
 def has_witness(marker):
     keys = [line.split()[0] for line in Path("/proc/sysvipc/shm").read_text().splitlines()[1:]]
     return zlib.crc32(bytes(marker)) | 1 in [int(key) % 2**32 for key in keys]
@@ -50,7 +56,8 @@ def test_a_copy_of_a_running_volumes_state_is_refused(cluster, state, start_devi
     device.kill()
     if put_back == "anew":
         shutil.rmtree(state)
-    part = {"with_its_parent": ".", "one_stripe": "state/stripe-0"}.get(put_back, "state")
+    stripe = a_changed_stripe(backup / "state", state)
+    part = {"with_its_parent": ".", "one_stripe": f"state/{stripe}"}.get(put_back, "state")
     copy_over(backup / part, state.parent / part)
     for _ in range(2):
         with pytest.raises(RuntimeError, match="cannot use the volume"):
@@ -83,7 +90,7 @@ def test_a_later_copy_is_refused_in_a_new_ipc_namespace(cluster, state, start_de
     wait_until(lambda: subprocess.run(["cp", "-aT", state, backup]).returncode == 0, "it is copied")
     device.write(b"b" * PAGE)
     device.kill()
-    for file in backup.glob("stripe-0" if put_back == "one_stripe" else "*"):
+    for file in backup.glob(a_changed_stripe(backup, state) if put_back == "one_stripe" else "*"):
         keep_length = ["conv=notrunc"] * (put_back == "without_truncating")
         subprocess.run(["dd", f"if={file}", f"of={state / file.name}", *keep_length], check=True)
     if put_back == "without_either_witness":

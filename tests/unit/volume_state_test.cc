@@ -184,7 +184,6 @@ TEST_F(LastingState, AgreesWithItsWitnessAfterEveryInstruction) {
   Stripe& first = core.add_stripe();
   const auto work = [&] {
     core.context.epoch();
-    core.context.state.witness_epoch();
     core.commit(first, 1, 10);
     core.commit(first, 1, 11);
     core.layout.discard(PageNumber{1});
@@ -215,6 +214,17 @@ TEST_F(LastingState, NoWriteNumberIsUsedTwiceThoughTheFilesArePutBack) {
   const uint64_t used = seal_one();
   put_files(store, older);
   EXPECT_GT(seal_one(), used);
+}
+
+TEST_F(LastingState, AKillJustAfterANewEpochExcusesNoOldFile) {
+  HeapStateStore store;
+  Core core(with(store), options_);
+  Stripe& stripe = core.add_stripe();
+  const std::vector<std::byte> old = files_of(store).at("stripe-0");
+  core.commit(stripe, 1, 10);
+  core.context.epoch();
+  ASSERT_TRUE(store.write("stripe-0", old));
+  EXPECT_FALSE(VolumeState::open(with(store), options_));
 }
 
 TEST_F(LastingState, MayHaveBeenUsedByAProcessWithoutItsWitness) {
