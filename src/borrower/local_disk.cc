@@ -104,17 +104,18 @@ void LocalDisk::end_move(const Status& outcome) {
 // They would end with this process, and a copy that `mv` has made lacks what was written since.
 void LocalDisk::rescue_deleted_files() {
   deletion_check_->set(loop_.now() + kDeletionPoll);
-  if (disk_.is_searching() || !disk_.has_deleted_files()) {
+  if (loop_.now() < *next_rescue_at_ || disk_.is_searching() || !disk_.has_deleted_files()) {
     return;
   }
   const Path refuge = state_.refuge();
   spdlog::warn(
       "{}: its files on local disk have been deleted, and go to {} until the agent next starts",
       name_, refuge.string());
-  const auto report = [name = name_](const Status& outcome) {
+  const auto report = [name = name_, &loop = loop_, next = next_rescue_at_](const Status& outcome) {
     if (outcome) {
       spdlog::info("{}: its deleted files are safe again", name);
     } else {
+      *next = loop.now() + kRestAfterFailedMove;
       spdlog::error("{}: a kill would lose pages: {}", name, outcome.error().message);
     }
   };
@@ -122,7 +123,6 @@ void LocalDisk::rescue_deleted_files() {
   if (const Status started = folder ? disk_.move_to(*folder, report) : folder.error(); !started) {
     report(started);
   }
-  deletion_check_->set(loop_.now() + kRestAfterFailedMove);
 }
 
 }  // namespace spillway

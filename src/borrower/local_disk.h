@@ -39,6 +39,7 @@ class LocalDisk {
   std::shared_ptr<LocalDisk*> latest_move_;  // The ends of the others are ignored.
   std::unique_ptr<Timer> retry_;
   std::unique_ptr<Timer> deletion_check_;
+  std::shared_ptr<Instant> next_rescue_at_ = std::make_shared<Instant>();
 };
 
 }  // namespace spillway

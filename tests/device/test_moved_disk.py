@@ -56,6 +56,9 @@ def test_deleted_files_outlast_a_kill_while_no_agent_runs(tight_cluster, state, 
     shutil.rmtree(old)
     if killed == "later":
         wait_until(lambda: "are safe again" in device.log.read_text(), "it has noticed")
+        shutil.rmtree(old.with_suffix(".rescued").rename(old.with_suffix(".again")))  # Bug 1110.
+        wait_until(lambda: device.log.read_text().count("are safe again") > 1, "it has noticed again",
+                   seconds=20)
         assert not old.exists()
     device.kill()
     host.configure(disk_directory=str(new))
