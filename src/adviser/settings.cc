@@ -29,8 +29,13 @@ std::string format_limit(int cgroup_version, uint64_t bytes) {
   return std::to_string(round_down(bytes < Cgroup::kUnlimited ? bytes : INT64_MAX, kPageSize));
 }
 
-// Pages that could not leave an inner cgroup would keep the whole container throttled.
-void lift_inner_limit(const Path& inner) {
+// Pages that could not leave an inner cgroup would keep the whole container throttled. One
+// that is limited to half of it cannot, and needs its setting to stop a runaway.
+void lift_inner_limit(const Path& inner, uint64_t resident) {
+  if (const std::string most = read_setting(inner / "memory.max");
+      most != "max" && to_number(most) <= resident / 2) {
+    return;
+  }
   const std::string own = read_setting(inner / kSwapMax);
   if (!own.empty() && own != "max" &&
       ::setxattr(inner.c_str(), kInnerLimitAttribute, own.data(), own.size(), 0) == 0) {
@@ -123,8 +128,8 @@ void update_nested(const Cgroup& cgroup, const Settings& ours, const Settings& o
       return;
     }
     if (cgroup.version() == 2) {
-      if (has_record(cgroup.folder())) {
-        lift_inner_limit(nested);
+      if (const std::optional<Record> record = load_record(cgroup.folder())) {
+        lift_inner_limit(nested, record->sizes.resident_for(record->configured));
       }
     } else if (ours.contains(kSwappiness) && original.contains(kOomControl)) {
       (void)write_file(nested / kSwappiness, ours.at(kSwappiness));

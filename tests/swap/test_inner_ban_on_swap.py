@@ -1,4 +1,4 @@
-"""See scenes/inner_ban_on_swap.sh."""
+"""Cgroups inside a paged container have limits on swap. See scenes/."""
 
 import pytest
 
@@ -9,3 +9,7 @@ pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 def test_inner_ban_on_swap():
     play("inner_ban_on_swap")
+
+
+def test_a_small_inner_cgroup_keeps_its_own_limits():
+    play("inner_runaway")
