@@ -11,7 +11,7 @@ then held 80 MiB while charged 53. Even before a reload, such a service's `ExecR
 a reload, which destroys the job's memory cgroup. `Cgroup::removed` takes the `ENODEV` for the job's end.
 
 **Fix.** The kernel refuses to take a controller from a cgroup's children while one of them passes it on. So `Delegation::inside` adds an empty child that does, `spillway-pin`.
-systemd puts up with the refusal. A job that goes [beside its caller's cgroup](bug-970-callers-are-paged.md) has such a parent anyway.
+systemd puts up with the refusal.
 
 **Not chosen.** A scope of its own would take the job out of its unit's limits and sandbox. A drop-in with `Delegate=` takes effect only at a reload, and systemd also resets the file at other times.
 

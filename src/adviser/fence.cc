@@ -77,13 +77,6 @@ bool host_has_cgroup_v2() {
   return read_setting(root_of_cgroups("memory") / kSwappiness).empty();
 }
 
-// The fence may reopen the cgroup meanwhile, and removes its attribute last.
-std::string owners_swap_limit(const Path& cgroup) {
-  const std::string in_force = read_setting(cgroup / kSwapMax);
-  const auto own = in_force == "0" ? read_attribute(cgroup, kOwnSettingAttribute) : in_force;
-  return own ? *own : read_setting(cgroup / kSwapMax);
-}
-
 struct Fence::Openings {
   std::set<std::pair<dev_t, ino_t>> containers;
   std::set<std::pair<dev_t, ino_t>> their_ancestors;

@@ -9,8 +9,6 @@
 namespace spillway::adviser {
 
 bool host_has_cgroup_v2();
-// What the cgroup's memory.swap.max would say without the fence. Empty if it has none.
-std::string owners_swap_limit(const Path& cgroup);
 
 // Keeps the host's swap closed to every cgroup that is not opted in: see docs/swap.md. All that it
 // must remember is in attributes of the cgroups, so any process can take up another's work.

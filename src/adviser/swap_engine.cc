@@ -5,7 +5,6 @@
 
 #include <thread>
 
-#include "adviser/job_placement.h"
 #include "adviser/meter.h"
 #include "adviser/record.h"
 #include "adviser/settings.h"
@@ -149,7 +148,7 @@ class SwapEngine final : public engine::Engine {
     if (!options.trace.empty() || options.demand_only) {
       return failure(R"(--trace and --demand-only need an agent with engine = "userfaultfd")");
     }
-    return engine::in_new_cgroup(options, std::bind_front(run_in, options), place_job);
+    return engine::in_new_cgroup(options, std::bind_front(run_in, options));
   }
 
   Status attach(const engine::AttachOptions& options,

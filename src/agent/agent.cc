@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "adviser/job_placement.h"
 #include "agent/metrics.h"
 #include "base/text.h"
 #include "control/figures.h"
@@ -278,11 +277,6 @@ void Agent::attach(AttachRequest request, const Launcher::Done& done) {
     return done(cgroup.error());
   }
   request.cgroup = *cgroup;
-  if (request.supervisor == Supervisor::kRun && config_.swap.is_fenced()) {
-    if (const Status placed = adviser::check_placement(*cgroup); !placed) {
-      return done(placed);
-    }
-  }
   // Only a `run` or an `attach` of the swap engine has a supervisor.
   const bool is_for_swap =
       !launcher_ || (swap_containers_ && request.supervisor != Supervisor::kNone);

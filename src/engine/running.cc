@@ -35,13 +35,12 @@ std::string format_report(const RunOptions& options, const FinishedJob& job) {
 }  // namespace
 
 Result<int> in_new_cgroup(const RunOptions& options,
-                          const std::function<Result<int>(const Cgroup&)>& body,
-                          Cgroup::Placement place) {
+                          const std::function<Result<int>(const Cgroup&)>& body) {
   if (!options.report.empty()) {
     TRY(write_file(options.report, ""));  // Better to fail now than after the job.
   }
   TRY_ASSIGN(const Cgroup cgroup,
-             Cgroup::create(kCgroupPrefix + unique_name_of(::getpid()), options.memory, place));
+             Cgroup::create(kCgroupPrefix + unique_name_of(::getpid()), options.memory));
   cgroup.remove_abandoned_siblings(kCgroupPrefix);
   const Result<Fd> claim = cgroup.claim();
   const Result<int> wait_status = claim ? body(cgroup) : claim.error();

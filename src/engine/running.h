@@ -12,8 +12,7 @@ namespace spillway::engine {
 
 // Makes the job's cgroup, holds its claim while `body` runs, and removes it. Gives what that gave.
 Result<int> in_new_cgroup(const RunOptions& options,
-                          const std::function<Result<int>(const Cgroup&)>& body,
-                          Cgroup::Placement place = Delegation::inside);
+                          const std::function<Result<int>(const Cgroup&)>& body);
 
 struct FinishedJob {
   EngineKind engine;

@@ -2,12 +2,10 @@
 
 import pytest
 
-from harness.checks import KnownFailure
 from package.under_systemd import check_scene
 
 pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 1131: the swap belongs to the earlier socket")
 def test_stopping_turns_swap_off_after_a_change_of_socket():
     check_scene("changed_socket.sh", "stop_after_restart_with /run/spillway/control.sock")

@@ -14,7 +14,7 @@ def test_a_job_keeps_its_sizes_through_a_reload_of_systemd(engine, kernel):
     check_scene("daemon_reload.sh", f"sizes_hold_after {engine} systemctl daemon-reload", kernel)
 
 
-def test_a_job_beside_its_callers_cgroup_has_its_sizes_and_the_callers_limits():
+def test_a_job_has_its_sizes_and_the_limits_of_a_caller_with_other_processes():
     check_scene("daemon_reload.sh", "callers_limits_hold_beside_other_processes")
 
 
@@ -23,6 +23,5 @@ def test_a_service_with_a_job_can_be_reloaded():
     check_scene("daemon_reload.sh", "service_can_be_reloaded")
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 1041: the job is beside a cgroup that has other processes")
 def test_a_job_counts_towards_its_callers_unit():
     check_scene("daemon_reload.sh", "job_counts_towards_its_callers_unit")

@@ -2,13 +2,11 @@
 
 import pytest
 
-from harness.checks import KnownFailure
 from package.under_systemd import check_scene
 
 pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 1130: run needs bpf() to copy its caller's rules")
 @pytest.mark.parametrize("scene", ["job_runs_under", "job_keeps_the_ban_on_addresses_under"])
 def test_a_caller_with_a_filter_on_system_calls(scene):
     check_scene("filtered_caller.sh", f"start_host swap; {scene} '@system-service @mount'")

@@ -2,12 +2,10 @@
 
 import pytest
 
-from harness.checks import KnownFailure
 from package.under_systemd import check_scene
 
 pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 1132: journald finds no unit in the job's cgroup")
 def test_a_jobs_output_is_in_its_units_log():
     check_scene("jobs_log.sh", "output_is_in_the_units_log")

@@ -70,15 +70,8 @@ bool maker_has_had_its_chance(const Path& path, std::string_view prefix) {
 }  // namespace
 
 void Cgroup::remove_abandoned_siblings(std::string_view prefix) const {
-  for (const Path& parent : Delegation::parents_like(path_.parent_path())) {
-    remove_abandoned_in(parent, prefix);
-    Delegation::end_if_unused(parent);
-  }
-}
-
-void Cgroup::remove_abandoned_in(const Path& parent, std::string_view prefix) const {
   std::error_code gone;
-  fs::directory_iterator entry(parent, gone);
+  fs::directory_iterator entry(path_.parent_path(), gone);
   for (; !gone && entry != fs::directory_iterator(); entry.increment(gone)) {
     const Path& path = entry->path();
     if (path != path_ && path.filename().native().starts_with(prefix) &&
@@ -111,9 +104,9 @@ Result<Cgroup> Cgroup::open(const Path& path) {
   return cgroup;
 }
 
-Result<Cgroup> Cgroup::create(std::string_view name, uint64_t limit, Placement place) {
+Result<Cgroup> Cgroup::create(std::string_view name, uint64_t limit) {
   TRY_ASSIGN(const Path own, path_of(::getpid()));
-  TRY_ASSIGN(const Delegation delegation, place(own));
+  TRY_ASSIGN(const Delegation delegation, Delegation::begin(own));
   const Path path = delegation.parent() / name;
   ::rmdir(path.c_str());  // In case a pager with our pid was killed together with its watchdog.
   if (::mkdir(path.c_str(), 0755) < 0) {

@@ -8,7 +8,6 @@
 
 #include "base/clock.h"
 #include "base/result.h"
-#include "container/cgroups/delegation.h"
 #include "os/file.h"
 
 namespace spillway {
@@ -40,11 +39,9 @@ class Cgroup {
   // Stands for no limit, and is small enough to calculate with.
   static constexpr uint64_t kUnlimited = uint64_t{1} << 56;
 
-  using Placement = Result<Delegation> (*)(const Path& callers_cgroup);
-
   static Result<Cgroup> open(const Path& path);
-  // Makes one for a job of the caller, with a hard limit and no swap.
-  static Result<Cgroup> create(std::string_view name, uint64_t limit, Placement place);
+  // Makes one inside the caller's own, with a hard limit and no swap.
+  static Result<Cgroup> create(std::string_view name, uint64_t limit);
 
   // The directory of a process's memory cgroup.
   static Result<Path> path_of(pid_t process);
@@ -135,7 +132,6 @@ class Cgroup {
  private:
   Cgroup() = default;
 
-  void remove_abandoned_in(const Path& parent, std::string_view prefix) const;
   const char* throttle_file() const;
   Status listen(const Fd& event, const char* file, std::string_view argument) const;
 

@@ -4,18 +4,13 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
-#include <functional>
-
 #include "base/text.h"
-#include "container/cgroups/limit_copy.h"
 
 namespace spillway {
 namespace {
 
 constexpr const char* kLeaf = "spillway-callers";
 constexpr const char* kPin = "spillway-pin";
-constexpr std::string_view kJobsPrefix =
-    "spillway-jobs-of-";  // Then the id of the caller's cgroup.
 constexpr const char* kControl = "cgroup.subtree_control";
 // The processes may fork while they are being moved.
 constexpr int kAttempts = 20;
@@ -67,22 +62,10 @@ Status pin_memory_controller(const Path& parent) {
   return write_file(parent / kPin / kControl, "+memory");
 }
 
-bool is_beside_its_callers(const Path& parent) {
-  return parent.filename().native().starts_with(kJobsPrefix);
-}
-
 }  // namespace
 
-Path Delegation::leaf_of(const Path& parent) {
-  return parent / kLeaf;
-}
-
-Path Delegation::origin_of(const Path& own_cgroup) {
-  return own_cgroup.filename() == kLeaf ? own_cgroup.parent_path() : own_cgroup;
-}
-
-Result<Delegation> Delegation::inside(const Path& own_cgroup) {
-  const Path parent = origin_of(own_cgroup);
+Result<Delegation> Delegation::begin(const Path& own_cgroup) {
+  const Path parent = own_cgroup.filename() == kLeaf ? own_cgroup.parent_path() : own_cgroup;
   if (!std::filesystem::exists(parent / kControl)) {
     return Delegation(parent, Fd());
   }
@@ -92,30 +75,7 @@ Result<Delegation> Delegation::inside(const Path& own_cgroup) {
   return Delegation(parent, std::move(lock));
 }
 
-Result<Delegation> Delegation::beside(const Path& own_cgroup) {
-  const Path origin = origin_of(own_cgroup);
-  TRY_ASSIGN(Fd lock, lock_controllers(origin.parent_path()));
-  struct stat status {};
-  ::stat(origin.c_str(), &status);
-  const Path parent = origin.parent_path() / fmt::format("{}{}", kJobsPrefix, status.st_ino);
-  TRY(make_directories(parent));
-  Status ready = write_file(parent / kControl, "+memory");
-  if (ready) {
-    ready = copy_limits(origin, parent);
-  }
-  if (!ready) {
-    ::rmdir(parent.c_str());
-    return ready.error();
-  }
-  return Delegation(parent, std::move(lock));
-}
-
 void Delegation::end_if_unused(const Path& parent) {
-  if (is_beside_its_callers(parent)) {
-    const auto lock = lock_controllers(parent.parent_path());
-    ::rmdir(parent.c_str());
-    return;
-  }
   constexpr nlink_t kLinksWithOneChild = 3;
   const auto lock = lock_controllers(parent);
   const nlink_t pins = std::filesystem::exists(parent / kPin) ? 1 : 0;
@@ -127,15 +87,6 @@ void Delegation::end_if_unused(const Path& parent) {
       move_back(parent);
     }
   }
-}
-
-std::vector<Path> Delegation::parents_like(const Path& parent) {
-  if (!is_beside_its_callers(parent)) {
-    return {parent};
-  }
-  std::vector<Path> all = list_folder(parent.parent_path()).value_or({});
-  std::erase_if(all, std::not_fn(is_beside_its_callers));
-  return all;
 }
 
 }  // namespace spillway

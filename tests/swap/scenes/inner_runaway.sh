@@ -1,10 +1,10 @@
 # shellcheck shell=dash disable=SC2016,SC2154
-# A small inner cgroup has limits of its own, and its job outgrows them. Only that job may die.
+# An inner cgroup has limits of its own, and its job outgrows them. Only that job may die.
 start_lone_host
 mkdir -p "$top/outer/main" "$top/outer/worker"
 echo +memory >"$top/outer/cgroup.subtree_control"
 echo 64M >"$top/outer/memory.max"
-echo 8M | tee "$top/outer/worker/memory.max" >"$top/outer/worker/memory.swap.max"
+echo "$worker_limit" | tee "$top/outer/worker/memory.max" >"$top/outer/worker/memory.swap.max"
 start_job attach spillway attach --cgroup "$top/outer" --memory 32M
 await "grep -q 'attached to' /tmp/attach/output"
 start_job job in_cgroup outer/main 200 page_checker hold anonymous 8 .
