@@ -10,4 +10,4 @@ Status: partly fixed. Found by: the swap engine's authors, in the kernel's sourc
 
 **What is left.** An agent that is away or late.
 
-**Test.** `call_waits_without_an_agent` in `swap/test_known_gaps`, an expected failure. The fix's are in `tests/swap/waiting.sh`.
+**Test.** None shows what is left: the one that was written for it gets `SIGSEGV` first, as in bug 440. The fix's are in `tests/swap/waiting.sh`.

@@ -7,3 +7,4 @@ Status: open. Found by: [an independent check of the swap engine](swap-engine-ch
 **Cause.** Probably the kernel's own write to a thread's rseq area, which cannot wait once reclaim has given up.
 
 **Test.** `swap/test_bursting_threads`, an expected failure. It uses another program than the first find, and its one run of 100 jobs did not show the bug.
+`call_waits_without_an_agent` in `swap/test_known_gaps` gets `SIGSEGV` in some runs, with one thread, probably for the same cause.

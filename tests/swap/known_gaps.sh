@@ -16,8 +16,8 @@ call_waits_without_an_agent() {
   signal_agent STOP
   send "load 48"
   within 30 has_ended || end_at_once
-  ends_with 3 # The puppet's own verdict, which it has no memory left to print.
-  bug_shows "its read has failed"
+  ends_with 139
+  bug_shows "it has got SIGSEGV"
 }
 
 total_holds_without_an_agent() {

@@ -18,7 +18,7 @@ def bug(number, kernel, check, settings=""):
 
 
 @pytest.mark.parametrize("kernel, check, settings", [
-    bug(365, "6.1", "call_waits_without_an_agent"),
+    bug(440, "6.1", "call_waits_without_an_agent"),
     bug(367, "6.12", "attach_leaves_no_file_in_swap"),
     bug(369, "6.12", "first_container_is_paged_once_the_agent_answers", None),
     bug(443, "6.1", "deep_polling_ring_ends"),
