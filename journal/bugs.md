@@ -74,60 +74,56 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [344](bug-344-spin-in-proc.md) | partly fixed | A process stayed "stopped with ptrace until the pager has attached" for ever, after it had exited |
 | [345](bug-345-a-stop-was-not-reported.md) | partly fixed | On a host with FUSE or NFS, a shell was not told that `run` had stopped |
 | [346](bug-346-full-device-refused-writes.md) | partly fixed | In a full pool, `spillway device` refused writes |
-| [367](swap-engine-open-bugs.md) | partly fixed | `attach` lets go while pages are still in swap |
-| [369](swap-engine-open-bugs.md) | partly fixed | A modelled host's first discovered container is killed before swap is on |
-| [370](bug-370-one-large-fallocate.md) | partly fixed | Under the swap engine, one `fallocate` larger than the limit fails, and so can ZGC's start |
-| [360](renewing-areas.md) | partly fixed | On a kernel that cannot be swept, dead pages stay on donors |
-| [362](unparking.md#torn-slabs-bug-362) | partly fixed | A restarted donor's slabs stayed parked in a full pool |
-| [365](no-page-can-leave.md) | partly fixed | On cgroup v1, system calls fail when swap is full |
-| [440](swap-engine-checked.md#bugs) | open | On cgroup v1, threads that burst at a small limit can get `SIGSEGV` |
-| [442](swap-engine-checked.md#bugs) | open | Under the swap engine, a total that is lowered to the resident size is ignored |
-| [443](swap-engine-checked.md#bugs) | open | Under the swap engine, buffered io_uring with more in flight than the limit does not end in time |
-| [444](promise-checks.md#42bb7f7-seed-440108-both-engines-side-by-side) | open | On a busy host that cannot be swept, dead pages stayed over 30 s beside a small survivor |
-| [410](transports.md#a-hundred-kills-on-61-and-73) | probably fixed | On Linux 7.3, a few pages waited over 2 s during a hundred kills of the server. Read-ahead passed `memory.high`, for which the kernel puts a program to sleep for up to 2 s. One run has passed since |
-| [460](limits-checked.md#bugs) | partly fixed | On cgroup v2, a renewal takes containers past their limits |
-| [461](limits-checked.md#bugs) | open | On cgroup v1, a limit cannot be raised far past the total |
-| [463](limits-checked.md#bugs) | open | On cgroup v1, a frozen container cannot be killed while the agent is away |
+| [360](bug-360-dead-pages-without-a-sweep.md) | partly fixed | On a kernel that cannot be swept, dead pages stay on donors |
 | [363](bug-363-merged-reads.md) | partly fixed | A lost page fails the reads that were merged with it |
+| [365](bug-365-calls-fail-when-swap-is-full.md) | partly fixed | On cgroup v1, system calls fail when swap is full |
 | [366](bug-366-loop-devices-are-mortal.md) | partly fixed | A loop device dies with the last of Spillway's processes |
+| [367](bug-367-attach-leaves-pages-in-swap.md) | partly fixed | `attach` lets go while pages are still in swap |
+| [369](bug-369-killed-before-swap-is-on.md) | partly fixed | A modelled host's first discovered container is killed before swap is on |
+| [370](bug-370-one-large-fallocate.md) | partly fixed | Under the swap engine, one `fallocate` larger than the limit fails, and so can ZGC's start |
 | [380](bug-380-one-slow-processor.md) | partly fixed | Donors fell behind on a host with one slow processor |
+| [410](bug-410-long-waits-amid-kills.md) | partly fixed | On Linux 7.3, a few pages waited over 2 s during a hundred kills of the server. Read-ahead passed `memory.high`, for which the kernel puts a program to sleep for up to 2 s. One run has passed since |
+| [440](bug-440-bursting-threads-get-sigsegv.md) | open | On cgroup v1, threads that burst at a small limit can get `SIGSEGV` |
+| [443](bug-443-deep-ring-crawls.md) | open | Under the swap engine, buffered io_uring with more in flight than the limit does not end in time |
+| [444](bug-444-dead-pages-beside-a-busy-survivor.md) | open | On a busy host that cannot be swept, dead pages stayed over 30 s beside a small survivor |
+| [460](bug-460-renewal-passed-the-limit.md) | partly fixed | On cgroup v2, a renewal takes containers past their limits |
+| [461](bug-461-limit-cannot-be-raised-far.md) | open | On cgroup v1, a limit cannot be raised far past the total |
+| [463](limits-checked.md#bugs) | open | On cgroup v1, a frozen container cannot be killed while the agent is away |
 | [801](bug-801-restored-state.md) | partly fixed | A state folder that was put back from a copy gave stale pages |
 | [803](bug-803-moved-disk-directory.md) | partly fixed | After `disk_directory` had moved, the next revival lost the pages on local disk |
 | [814](bug-814-any-host-could-forget.md) | partly fixed | Any host with the secret could destroy a paused host's pages |
-| [828](bug-828-reader-of-an-ended-jobs-file.md) | open | Whoever reads an ended job's file in `/dev/shm` can be killed |
+| [828](bug-828-reader-of-an-ended-jobs-file.md) | partly fixed | Whoever reads an ended job's file in `/dev/shm` can be killed |
 | [830](bug-830-ending-container-blocks-all-cgroups.md) | partly fixed | A container that ended while page-outs waited blocked every cgroup |
-| [836](bug-836-lowering-the-limit-kills.md) | open | `runc update` to a lower limit gets the container killed |
-| [838](bug-838-waiting-container-grows.md) | open | A waiting container grows far past its limit |
+| [838](bug-838-waiting-container-grows.md) | partly fixed | A waiting container grows far past its limit |
 | [839](bug-839-small-fallocates.md) | partly fixed | Small `fallocate`s voided the limit |
-| [840](bug-840-own-dead-pages-fill-the-pool.md) | open | A running job's dead pages fill the pool |
+| [840](bug-840-own-dead-pages-fill-the-pool.md) | partly fixed | A running job's dead pages fill the pool |
 | [842](bug-842-copies-blocked-the-way-back.md) | partly fixed | One donor's pause stopped a 4+2 volume's writes for good |
-| [843](bug-843-revival-beside-a-hung-disk.md) | partly fixed | A volume could not be revived while its local disk hung |
-| [844](bug-844-revival-forgot-losses.md) | open | After a revival, reads of lost pages hung |
-| [845](bug-845-one-area-is-never-renewed.md) | open | A single swap area is never renewed |
-| [848](bug-848-borrows-past-its-two-limits.md) | open | A container borrows ten times its two limits |
 | [849](bug-849-pod-limit-stays-raised.md) | partly fixed | A pod's limit stayed raised while the agent ran |
-| [851](bug-851-owners-ban-is-lifted.md) | open | An owner's `memory.swap.max = 0` is lifted |
-| [902](bug-902-blind-spots-of-the-judge.md) | partly fixed | The promise checker missed planted breaches |
-| [922](bug-922-migrating-buffers.md) | partly fixed | A killed server could fail a read while the kernel moved its buffer |
+| [851](bug-851-owners-ban-is-lifted.md) | partly fixed | An owner's `memory.swap.max = 0` is lifted |
 | [932](bug-932-slow-takeover.md) | open | On slow processors, a takeover stalls pages for over 2 s |
-| [955](bug-955-local-stripe-stays-open.md) | open | After a short outage, pages keep going to local disk alone |
-| [960](bug-960-daemon-reload-voids-the-limit.md) | open | A reload of systemd takes the limit and the total from every job of `spillway run` |
 | [965](bug-965-daemon-reload-kills.md) | partly fixed | A reload of systemd, as in every upgrade, OOM-kills a container that is paging |
-| [966](bug-966-other-socket.md) | open | With another `socket`, stopping the service neither drains nor turns swap off |
 | [970](bug-970-callers-are-paged.md) | open | On cgroup v2, `run` gets its caller's neighbours paged to other hosts |
-| [972](bug-972-opting-out.md) | open | `attach_under` pages a container that says `spillway.enable=false` |
-| [973](bug-973-limit-raised-during-a-loan.md) | open | On cgroup v2, raising a limit during a local loan can get the container OOM-killed |
-| [974](bug-974-inner-ban-on-swap.md) | open | On cgroup v2, a container hangs if a cgroup inside it may not swap |
-| [976](bug-976-called-loan-with-locked-memory.md) | open | Under the swap engine, calling a loan kills a container whose pages cannot leave |
-| [978](bug-978-nested-run.md) | open | On cgroup v2, `run` fails inside a job of `run` |
-| [982](bug-982-only-the-own-zone-has-room.md) | open | With no local disk, writes wait while only the own zone has room |
-| [986](bug-986-swap-off-refuses-a-pod.md) | open | `swap off` refuses for a pod's limit that Spillway has set |
 | [991](bug-991-modelled-swap-paged-bystanders.md) | partly fixed | A trial cluster paged programs that had not opted in |
-| [992](bug-992-leak-beside-a-hot-file.md) | open | With a full pool and a hot mapped file, a leak hangs the host |
-| [995](bug-995-busy-containers-keep-their-loans.md) | open | Under the swap engine, busy containers keep a called loan for 10 s |
-| [1001](bug-1001-set-property-kills.md) | open | `systemctl set-property` kills a unit that is paging |
-| [1012](bug-1012-last-slabs-stay-unused.md) | open | A coded volume's writes wait beside its donors' last slabs |
-| [1013](bug-1013-coded-reads-wait-behind-hung-disks.md) | open | With a code, reads that wait for hung disks block those of other stripes |
+| [1012](bug-1012-last-slabs-stay-unused.md) | partly fixed | A coded volume's writes wait beside its donors' last slabs |
+| [1020](bug-1020-limit-written-while-no-page-can-leave.md) | open | A limit that is written while no page can leave gets the container killed |
+| [1021](bug-1021-file-of-a-removed-cgroup.md) | open | Whoever reads a swapped file of a removed cgroup is charged for it |
+| [1040](bug-1040-exec-reload-fails.md) | open | A service that has a job of `run` inside it cannot start further commands |
+| [1051](bug-1051-server-beside-a-hung-disk.md) | open | A swap server whose local disk hangs can be neither replaced nor stopped |
+| [1060](bug-1060-limit-stays-raised-without-an-agent.md) | open | After `swap off` with no agent, a cgroup never gets its own limit back |
+| [1062](bug-1062-a-container-that-fits-is-paged.md) | open | A container that fits is paged while page cache fills its limit |
+| [1063](bug-1063-pinned-memory-waits-for-ever.md) | open | Under the swap engine, a container that pins more than its limit waits for ever |
+| [1064](bug-1064-one-container-takes-all-swap.md) | open | One container can take all of the host's swap, and its neighbours wait |
+| [1065](bug-1065-loans-outlast-the-agent.md) | open | Under the swap engine, an agent that stops does not call its loans |
+| [1066](bug-1066-no-kill-at-the-total-without-an-agent.md) | open | Under the swap engine, a container can pass its total while the agent is away |
+| [1067](bug-1067-no-disk-and-a-paused-borrower.md) | open | A donor with no disk gets no memory back from a paused borrower |
+| [1068](bug-1068-sigsegv-for-a-lost-page.md) | open | Under the swap engine, a lost page can give `SIGSEGV` in place of `SIGBUS` |
+| [1080](bug-1080-shutdown-tries-swap-off-once.md) | partly fixed | A shutdown whose `swap off` is refused stalls for over seven minutes |
+| [1093](bug-1093-frozen-for-cached-names.md) | partly fixed | On cgroup v1, the kernel's cache of file names gets a job frozen for good |
+| [1095](bug-1095-killed-job-ends-late-on-v1.md) | open | On cgroup v1, a job that is killed in a full pool ends late |
+| [1100](bug-1100-inner-runaway-killed-the-whole.md) | partly fixed | A runaway in a small inner cgroup got its whole container killed |
+| [1101](bug-1101-frozen-guard-hangs-systemd.md) | open | Systemd hangs if a paged unit is changed while the service is frozen |
+| [1120](bug-1120-a-renewal-fills-the-pool.md) | open | A renewal fills a nearly full pool by itself |
+| [1131](bug-1131-changed-socket.md) | partly fixed | After a restart with another `socket`, a stop leaves swap on |
 
 ## Fixed
 
@@ -165,7 +161,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [33](bug-33-oom-immunity.md) | On cgroup v2 a program kept its immunity from the OOM killer |
 | [34](bug-34-unbounded-requests.md) | A stranger's scrapes made a reclaim late, and a false Serf filled the agent's memory |
 | [35](bug-35-root-writes-for-a-stranger.md) | Root wrote where a container or a local user told it to |
-| [36](bug-36-imitating-the-pager.md) | A container that imitated its pager got a userfaultfd or a free ring |
 | [36](bug-36-tokens-seen-on-the-wire.md) | A hostile donor with a tap could free every copy |
 | [37](bug-37-spawning-container-froze.md) | A container that spawned commands froze |
 | [39](bug-39-protection-not-restored.md) | Evicting read-only memory aborted the pager, and so killed the container |
@@ -173,7 +168,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [41](bug-41-kernel-caches.md) | An 8 MiB program was killed for the kernel's cache of file names |
 | [42](bug-42-killed-below-total.md) | Containers were killed below their total |
 | [45](bug-45-kept-slots-fill-the-quota.md) | A job that fitted its quota hung |
-| [47](bug-47-hung-disk-blocks-writes.md) | A hung local disk blocked writes for which donors had room |
 | [47](bug-47-hung-disk-stops-the-loop.md) | A hung disk stopped the agent and its reclaim, and a borrower's reads from donors |
 | [48](bug-48-timeouts-never-expired.md) | The timeouts of connect, recvmmsg and others never expired |
 | [51](bug-51-out-of-mappings.md) | A growing heap gained mappings, and at `vm.max_map_count` the container hung |
@@ -184,6 +178,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [60](bug-60-total-lowered-to-the-resident-size.md) | A total that was lowered to exactly the resident size was ignored |
 | [61](bug-61-donor-that-keeps-hanging-up.md) | A donor that kept welcoming and hanging up was never repaired around |
 | [63](bug-63-private-memfd-read-zeros.md) | A private mapping of a sparse memfd or tmpfs file read zeros where the file has data |
+| [64](bug-64-discard-leaves-old-bytes.md) | On Linux 6.12, `MADV_DONTNEED` returned 0 and left old bytes |
 | [65](bug-65-reading-own-mappings.md) | Reading the mappings in `/proc/self/maps` turned cold pages into zeros |
 | [66](bug-66-top-misses-a-borrower.md) | A rolling restart lost the pages of a host that was on no list, while `top` showed all whole |
 | [67](bug-67-racks-told-apart.md) | Racks whose names differed only in non-ASCII letters were taken for one |
@@ -410,6 +405,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [335](bug-335-setpriority-cost-a-helper.md) | `setpriority` of a process group could cost a process its helper for good |
 | [336](bug-336-paged-out-before-it-was-recorded.md) | A borrower paged out before any agent had recorded it, and its slabs were never freed |
 | [338](bug-338-discard-check-waited-for-a-fault.md) | On Linux 6.12, a discard and then `mmap(MAP_POPULATE)` held up all faults for seconds |
+| [339](bug-339-killed-after-a-lazy-free.md) | On Linux 6.12, a correct program was killed after `MADV_FREE` and `mprotect` |
 | [340](bug-340-sharer-stayed-immune.md) | On cgroup v2, a process that shared its memory with another stayed immune to the OOM killer |
 | [341](bug-341-status-printed-escape-characters.md) | `spillway status` printed a container's name with its escape characters |
 | [347](bug-347-shared-read-only-memory-killed.md) | A container was killed for read-only memory that its processes shared |
@@ -418,27 +414,27 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [350](bug-350-forget-on-a-clone.md) | `spillway forget --dead-only` on a clone deleted the pages of the original's paused volume |
 | [351](bug-351-full-coded-pool-cannot-compact.md) | In a full coded pool, scattered trims made no room |
 | [352](bug-352-write-only-memory-stayed.md) | A container was killed for memory that it had mapped with `PROT_WRITE` alone |
-| [364](no-page-can-leave.md) | On cgroup v2, a container whose pages cannot leave was killed |
-| [368](swap-engine-open-bugs.md) | A stalled page-in does not show in the status |
+| [361](bug-361-pages-in-flight-at-a-death.md) | Pages that were being written when their container died stayed on donors |
+| [362](bug-362-no-repair-in-a-full-pool.md) | A restarted donor's slabs stayed parked in a full pool |
+| [364](bug-364-killed-while-no-page-could-leave.md) | On cgroup v2, a container whose pages cannot leave was killed |
+| [368](bug-368-stalled-page-in-did-not-show.md) | A stalled page-in does not show in the status |
 | [371](bug-371-swap-off-in-a-full-pool.md) | In a full pool, `swap off` failed and `cluster down` gave up sound pages |
+| [372](bug-372-areas-went-off-unnoticed.md) | Containers waited for a swap that had been turned off behind Spillway's back |
 | [373](bug-373-deleted-cluster-folder.md) | A modelled cluster whose folder was deleted cannot be stopped |
 | [374](bug-374-job-outlives-run-after-swap-off.md) | After `swap off`, a job outlives the killing of its `run` |
+| [375](bug-375-shortage-on-cgroup-v1.md) | On cgroup v1, a host that ran out of memory stalled, or lost every program |
+| [376](bug-376-flood-killed-every-program.md) | Under a flood of unread sockets, every program could be killed, and the kernel then panicked |
+| [377](bug-377-two-short-hosts-hung.md) | Two hosts with no local disk that lend to each other could hang |
+| [378](bug-378-reload-after-swap-off.md) | After `swap off` by hand, a reload of systemd lowered the raised limits |
 | [379](bug-379-stopping-donor-counted-as-wrong-secret.md) | A donor that stopped in mid-handshake counted as one with another secret |
-| [385](bug-385-migrating-page-taken-for-a-marker.md) | On Linux 7.3.11 the pager lost a page that was migrating |
-| [361](renewing-areas.md) | Pages that were being written when their container died stayed on donors |
-| [375](host-out-of-memory.md) | On cgroup v1, a host that ran out of memory stalled, or lost every program |
-| [376](host-out-of-memory.md) | Under a flood of unread sockets, every program could be killed, and the kernel then panicked |
-| [377](host-out-of-memory.md) | Two hosts with no local disk that lend to each other could hang |
-| [378](../docs/swap.md#turning-it-on-and-off) | After `swap off` by hand, a reload of systemd lowered the raised limits |
-| [441](swap-engine-checked.md#bugs) | An agent whose group was not 0 could not start swap on a loop device |
-| [464](limits-checked.md#bugs) | The huge pages that the host got by default could get a sparse program killed |
-| [465](limits-checked.md#bugs) | Shared memory was given huge pages, and then hardly read ahead |
-| [466](limits-checked.md#bugs) | `swap off` did not raise a limit that had just changed, and the job was killed |
-| [64](bug-64-discard-leaves-old-bytes.md) | On Linux 6.12, `MADV_DONTNEED` returned 0 and left old bytes |
-| [339](bug-339-killed-after-a-lazy-free.md) | On Linux 6.12, a correct program was killed after `MADV_FREE` and `mprotect` |
-| [372](bug-372-areas-went-off-unnoticed.md) | Containers waited for a swap that had been turned off behind Spillway's back |
 | [381](bug-381-folder-lock.md) | The areas waited for the lock of the swap's folder |
+| [385](bug-385-migrating-page-taken-for-a-marker.md) | On Linux 7.3.11 the pager lost a page that was migrating |
+| [441](bug-441-agent-of-another-group.md) | An agent whose group was not 0 could not start swap on a loop device |
+| [442](bug-442-total-lowered-to-the-resident-size.md) | Under the swap engine, a total that is lowered to the resident size is ignored |
 | [462](bug-462-pod-limit-after-a-missed-end.md) | A pod's limit stayed raised if its container ended while no agent ran |
+| [464](bug-464-default-huge-pages-killed.md) | The huge pages that the host got by default could get a sparse program killed |
+| [465](bug-465-huge-shared-pages.md) | Shared memory was given huge pages, and then hardly read ahead |
+| [466](bug-466-swap-off-missed-a-changed-limit.md) | `swap off` did not raise a limit that had just changed, and the job was killed |
 | [500](bug-500-waiter-with-room.md) | On cgroup v1, a thread could wait at the limit for good, though there was room |
 | [520](bug-520-slice-stayed-closed.md) | A slice stayed closed to swap for good |
 | [802](bug-802-moved-state.md) | A moved state folder was accepted, and the agent kept deleting the volume's slabs |
@@ -466,10 +462,15 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [833](bug-833-swap-off-undone-by-discovery.md) | Under `attach_under`, `swap off` was undone and limits grew eightfold |
 | [834](bug-834-fixed-parts-of-the-limits.md) | A job that fitted its host's limits hung, since each area had a fixed part |
 | [835](bug-835-swap-ignored-changed-limits.md) | Changed `borrow_limit` and `disk_limit` were ignored or misapplied |
+| [836](bug-836-lowering-the-limit-kills.md) | `runc update` to a lower limit gets the container killed |
 | [837](bug-837-hook-reads-the-raised-limit.md) | Beside `attach_under`, the hook showed a program eight times its total |
 | [841](bug-841-hang-up-when-room-returns.md) | The device hung up on a living client when a full pool got room |
+| [843](bug-843-revival-beside-a-hung-disk.md) | A volume could not be revived while its local disk hung |
+| [844](bug-844-revival-forgot-losses.md) | After a revival, reads of lost pages hung |
+| [845](bug-845-one-area-is-never-renewed.md) | A single swap area is never renewed |
 | [846](bug-846-dead-pages-given-up-after-a-minute.md) | The agent gave up on dead pages after a minute |
 | [847](bug-847-no-metrics-after-a-revival.md) | After a revival a volume had no metrics |
+| [848](bug-848-borrows-past-its-two-limits.md) | A container borrows ten times its two limits |
 | [850](bug-850-attach-leaves-the-limit-raised.md) | `attach` left the limit raised if its job ended while the agent restarted |
 | [852](bug-852-status-hid-a-paused-donor.md) | Asking often for the status hid a paused donor |
 | [853](bug-853-drain-and-a-hung-local-disk.md) | A drain did not end while a borrower's disk hung |
@@ -481,8 +482,10 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [859](bug-859-reload-beside-a-dead-volume.md) | Every `reload` failed while a killed device's state folder existed |
 | [860](bug-860-renamed-host-counted-twice.md) | After a rename, `top --cluster` counted a host that did not exist |
 | [901](bug-901-forget-after-a-rename.md) | `forget OLDNAME` after a rename deleted a paused borrower's slabs |
+| [902](bug-902-blind-spots-of-the-judge.md) | The promise checker missed planted breaches |
 | [920](bug-920-force-without-a-server.md) | `swap off --force` gave up sound pages if server and standby died meanwhile |
 | [921](bug-921-two-standbys.md) | A second standby began an endless line of failing servers |
+| [922](bug-922-migrating-buffers.md) | A killed server could fail a read while the kernel moved its buffer |
 | [930](bug-930-guests-died-with-int3.md) | The tests' guests died with `Oops: int3` |
 | [931](bug-931-job-gave-up-while-swap-came-on.md) | A job gave up on an agent that was turning swap on |
 | [950](bug-950-all-donors-distrusted.md) | After a moment of flipped bits, no donor was used for 20 s |
@@ -490,21 +493,59 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [952](bug-952-hung-disk-stops-all-repair.md) | One donor's hung disk stopped all of a volume's repair |
 | [953](bug-953-dead-zone-delays-releases.md) | While a zone is down, crashed containers' slabs stay on sound donors for minutes |
 | [954](bug-954-reads-starve-the-repair.md) | A busy reader starved the repair of parked pages |
+| [955](bug-955-local-stripe-stays-open.md) | After a short outage, pages keep going to local disk alone |
+| [960](bug-960-daemon-reload-voids-the-limit.md) | A reload of systemd takes the limit and the total from every job of `spillway run` |
 | [961](bug-961-stop-and-start-kills.md) | After the service is stopped and started, jobs that had not spilled yet are OOM-killed |
 | [962](bug-962-stop-without-an-agent.md) | Stopping or removing the service while its agent is down leaves swap on, in silence |
 | [963](bug-963-stop-with-memory-high.md) | Stopping the service leaves a paged unit with `MemoryHigh=` standing still |
 | [964](bug-964-raised-limit-outlasts-the-job.md) | A limit that `swap off` has raised stays for the unit's later runs |
+| [966](bug-966-other-socket.md) | With another `socket`, stopping the service neither drains nor turns swap off |
 | [971](bug-971-swappiness-of-zero.md) | With `vm.swappiness = 0`, every container hung at its limit |
+| [972](bug-972-opting-out.md) | `attach_under` pages a container that says `spillway.enable=false` |
+| [973](bug-973-limit-raised-during-a-loan.md) | On cgroup v2, raising a limit during a local loan can get the container OOM-killed |
+| [974](bug-974-inner-ban-on-swap.md) | On cgroup v2, a container hangs if a cgroup inside it may not swap |
 | [975](bug-975-swap-off-before-paging.md) | After `swap off`, a container that had not paged yet was killed at its resident size |
+| [976](bug-976-called-loan-with-locked-memory.md) | Under the swap engine, calling a loan kills a container whose pages cannot leave |
 | [977](bug-977-second-attach.md) | `attach` on a hook's container took its total away |
+| [978](bug-978-nested-run.md) | On cgroup v2, `run` fails inside a job of `run` |
 | [979](bug-979-run-killed-after-a-stop.md) | After the service had been stopped and started, killing `run` left its job running |
 | [980](bug-980-leaving-a-failed-disk.md) | Leaving a failed disk lost new writes |
 | [981](bug-981-leaving-a-frozen-disk.md) | Leaving a frozen disk stopped reads |
+| [982](bug-982-only-the-own-zone-has-room.md) | With no local disk, writes wait while only the own zone has room |
 | [985](bug-985-restart-wedged-the-swap.md) | A restart with a changed setting stopped all of the host's page-outs |
+| [986](bug-986-swap-off-refuses-a-pod.md) | `swap off` refuses for a pod's limit that Spillway has set |
 | [987](bug-987-unit-killed-by-its-own-limit.md) | A unit's later run was killed when it got its own limit back |
 | [988](bug-988-fallocates-side-by-side.md) | Large `fallocate`s that ran side by side failed |
 | [989](bug-989-unit-got-an-outdated-limit.md) | A unit whose file had been edited got its old limit back |
 | [990](bug-990-pinned-names-pass-the-total.md) | A job that leaked names in a tmpfs was never killed |
+| [992](bug-992-leak-beside-a-hot-file.md) | With a full pool and a hot mapped file, a leak hangs the host |
 | [993](bug-993-trial-took-the-hosts-swap.md) | A trial cluster took the machine's own swap from its other programs |
+| [995](bug-995-busy-containers-keep-their-loans.md) | Under the swap engine, busy containers keep a called loan for 10 s |
 | [996](bug-996-doctor-while-swap-comes-on.md) | Just after a start, `doctor` said that swap had no server |
+| [1001](bug-1001-set-property-kills.md) | `systemctl set-property` kills a unit that is paging |
 | [1011](bug-1011-revival-released-returned-slabs.md) | A revival gave up slabs that had come back |
+| [1013](bug-1013-coded-reads-wait-behind-hung-disks.md) | With a code, reads that wait for hung disks block those of other stripes |
+| [1014](bug-1014-sleeper-cannot-be-attached-to.md) | On cgroup v1, the pager killed a healthy container whose thread slept at the limit, though there was room |
+| [1022](bug-1022-drop-in-outlasts-its-unit.md) | The drop-in of a busy unit stayed after its stop |
+| [1030](bug-1030-a-repair-took-the-last-free-row.md) | A repair took a coded volume's last free row |
+| [1031](bug-1031-a-copy-turned-a-running-counter-back.md) | A copy over a running volume's state made it repeat nonces |
+| [1032](bug-1032-moves-waited-beside-the-last-row.md) | Pages stayed on local disk beside a code's last free row |
+| [1033](bug-1033-a-kill-left-the-witnesses-behind.md) | A kill as the epoch rose left the witnesses behind |
+| [1041](bug-1041-job-outside-its-callers-unit.md) | A job beside its caller's cgroup does not count towards that cgroup's limits |
+| [1050](bug-1050-swap-off-undid-an-operators-setting.md) | `swap off` undid a setting that the operator had changed since |
+| [1061](bug-1061-swappiness-stayed-zero.md) | On cgroup v1, a container that ended after `swap off` was left closed to swap |
+| [1070](bug-1070-a-revival-invents-a-zone.md) | A revival takes an absent donor for another zone |
+| [1071](bug-1071-a-revival-forgets-a-zone.md) | A revival forgets a zone that has lent nothing |
+| [1072](bug-1072-a-neighbour-removes-the-witness.md) | A device that closes removes its neighbour's witness |
+| [1081](bug-1081-shutdown-without-an-agent.md) | A shutdown leaves swap on if the agent has ended before |
+| [1082](bug-1082-reload-during-swap-off.md) | A reload of systemd during `swap off` kills a paged unit |
+| [1083](bug-1083-start-overwrites-a-new-limit.md) | A start overwrites the limit that a container was given meanwhile, and kills it |
+| [1084](bug-1084-swap-off-killed-late.md) | After a `swap off` that is killed near its end, a reload of systemd kills a unit |
+| [1085](bug-1085-start-kills-a-busy-unit.md) | A stop and a start kill a busy unit that has a `MemorySwapMax=` |
+| [1090](bug-1090-killed-for-trimmed-huge-pages.md) | A job that fits its limit is killed for parts of huge pages that it has unmapped |
+| [1091](bug-1091-watchdog-misses-a-moved-hog.md) | The watchdog kills bystanders for a hog that was moved to another cgroup |
+| [1092](bug-1092-killed-job-waits-for-a-shared-page.md) | In a full pool, a killed job with shared memory never ends |
+| [1094](bug-1094-attach-ends-after-swap-off.md) | An `attach` that ends after `swap off` leaves its cgroup without a limit |
+| [1110](bug-1110-a-second-deletion-went-unnoticed.md) | A second deletion of a volume's files went unnoticed |
+| [1130](bug-1130-caller-without-bpf.md) | If its caller may not use `bpf()`, `run` dies, or its job escapes the caller's rules |
+| [1132](bug-1132-jobs-log.md) | A job's output is missing from its unit's log |

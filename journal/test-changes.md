@@ -443,3 +443,12 @@ A second reader, who wrote none of these changes, read each against its old form
 | `watchdog_of` waits; the pager's refusals name Linux 6.18 | As strict. |
 | A unit's next run has the limit of its edited file | Stricter in that. But no reload follows the agent's start now, so a drop-in that is left behind would pass. Both forms are of the same day. |
 | Moved slabs: the test waits for the log, not for an empty old directory | **Weaker, as the product is:** copied files now stay behind. Every byte must still survive that directory's removal. |
+
+## Later changes
+
+| test | change | a second reader's verdict |
+|---|---|---|
+| `RemembersWhichCopiesAreDamaged`, `ATornSlabWithWrongBytesNeverCountsAsProtection` | They asserted bug 362 itself. | As strict for their property. No case now checks that a slab which cannot be mended stays degraded. |
+| Five scenes of `open_bugs.sh` | Moved when their bugs were fixed. | As strict. |
+| The pager's case in `test_daemon_reload.py` | Boots 7.x, since the pager refuses 6.12. | As strict. |
+| `one_stripe` in `test_old_state.py` | Puts back a stripe that has changed ([why](bug-1033-a-kill-left-the-witnesses-behind.md)). | As strict. |

@@ -24,6 +24,12 @@ bugs. "Not tried" means that there was no cheap way to. The runs were on ad799a6
 | 17 | ThreadSanitizer failed 17 tests of shared memory | No. Surely GCC's atomic shared pointers, which its reports named and which are gone. | Not by hand. CI now runs seven hazards under it, one of them on shared memory. |
 | 18 | A pager stalled for good, in 1 of 18 runs on Linux 6.12 with swap, KSM, small huge pages and forced compaction | **Not known.** `ksmd` and `khugepaged` were blocked too, which points to a lock in the kernel. The hangs of bugs 37, 95 and 96 would not obviously block them. | An independent tester's random calls held in such a guest, on the mended code. [A further hunt](#swap-ksm-and-small-huge-pages) met no such stall, but found another bug. |
 
+## A hazard of shared memory that failed once in CI
+
+`cold_shared_pages_lose_no_write_of_processes_that_come_and_go` failed under the pager on 9b7cce4d, and its output was not kept. It was no timeout, since its stage took 72 s. **The cause is not known.**
+On that commit it passed 285 whole runs and 289 starts, on crowded cores or with cores taken away for up to 120 ms. With pager and watchdog paused at random, `fork` failed with `ENOMEM` in 1 run of 16,
+which is [bug 49](bug-49-paused-pager-fails-calls.md). The same CI run met [bug 1014](bug-1014-sleeper-cannot-be-attached-to.md), which would also do. No run counted wrongly. A test run now repeats each failure's gist at its end.
+
 ## Swap, KSM and small huge pages
 
 The guest was Linux 6.12.124 with four processors. It had a swap file that the container was made to use, KSM for all of the program's memory, huge pages of every size from 16 KiB, and
