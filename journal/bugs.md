@@ -82,7 +82,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [369](bug-369-killed-before-swap-is-on.md) | partly fixed | A modelled host's first discovered container is killed before swap is on |
 | [370](bug-370-one-large-fallocate.md) | partly fixed | Under the swap engine, one `fallocate` larger than the limit fails, and so can ZGC's start |
 | [380](bug-380-one-slow-processor.md) | partly fixed | Donors fell behind on a host with one slow processor |
-| [410](bug-410-long-waits-amid-kills.md) | partly fixed | On Linux 7.3, a few pages waited over 2 s during a hundred kills of the server. Read-ahead passed `memory.high`, for which the kernel puts a program to sleep for up to 2 s. One run has passed since |
+| [410](bug-410-long-waits-amid-kills.md) | probably fixed | On Linux 7.3, a few pages waited over 2 s during a hundred kills of the server. Read-ahead passed `memory.high`, for which the kernel puts a program to sleep for up to 2 s. One run has passed since |
 | [440](bug-440-bursting-threads-get-sigsegv.md) | open | On cgroup v1, threads that burst at a small limit can get `SIGSEGV` |
 | [443](bug-443-deep-ring-crawls.md) | open | Under the swap engine, buffered io_uring with more in flight than the limit does not end in time |
 | [444](bug-444-dead-pages-beside-a-busy-survivor.md) | open | On a busy host that cannot be swept, dead pages stayed over 30 s beside a small survivor |
@@ -98,8 +98,10 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [839](bug-839-small-fallocates.md) | partly fixed | Small `fallocate`s voided the limit |
 | [840](bug-840-own-dead-pages-fill-the-pool.md) | partly fixed | A running job's dead pages fill the pool |
 | [842](bug-842-copies-blocked-the-way-back.md) | partly fixed | One donor's pause stopped a 4+2 volume's writes for good |
+| [843](bug-843-revival-beside-a-hung-disk.md) | partly fixed | A volume could not be revived while its local disk hung |
 | [849](bug-849-pod-limit-stays-raised.md) | partly fixed | A pod's limit stayed raised while the agent ran |
 | [851](bug-851-owners-ban-is-lifted.md) | partly fixed | An owner's `memory.swap.max = 0` is lifted |
+| [922](bug-922-migrating-buffers.md) | partly fixed | A killed server could fail a read while the kernel moved its buffer |
 | [932](bug-932-slow-takeover.md) | open | On slow processors, a takeover stalls pages for over 2 s |
 | [965](bug-965-daemon-reload-kills.md) | partly fixed | A reload of systemd, as in every upgrade, OOM-kills a container that is paging |
 | [970](bug-970-callers-are-paged.md) | open | On cgroup v2, `run` gets its caller's neighbours paged to other hosts |
@@ -465,7 +467,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [836](bug-836-lowering-the-limit-kills.md) | `runc update` to a lower limit gets the container killed |
 | [837](bug-837-hook-reads-the-raised-limit.md) | Beside `attach_under`, the hook showed a program eight times its total |
 | [841](bug-841-hang-up-when-room-returns.md) | The device hung up on a living client when a full pool got room |
-| [843](bug-843-revival-beside-a-hung-disk.md) | A volume could not be revived while its local disk hung |
 | [844](bug-844-revival-forgot-losses.md) | After a revival, reads of lost pages hung |
 | [845](bug-845-one-area-is-never-renewed.md) | A single swap area is never renewed |
 | [846](bug-846-dead-pages-given-up-after-a-minute.md) | The agent gave up on dead pages after a minute |
@@ -485,7 +486,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [902](bug-902-blind-spots-of-the-judge.md) | The promise checker missed planted breaches |
 | [920](bug-920-force-without-a-server.md) | `swap off --force` gave up sound pages if server and standby died meanwhile |
 | [921](bug-921-two-standbys.md) | A second standby began an endless line of failing servers |
-| [922](bug-922-migrating-buffers.md) | A killed server could fail a read while the kernel moved its buffer |
 | [930](bug-930-guests-died-with-int3.md) | The tests' guests died with `Oops: int3` |
 | [931](bug-931-job-gave-up-while-swap-came-on.md) | A job gave up on an agent that was turning swap on |
 | [950](bug-950-all-donors-distrusted.md) | After a moment of flipped bits, no donor was used for 20 s |
