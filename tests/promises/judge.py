@@ -452,9 +452,10 @@ def judge_reclaims(record, add):
             else after["lent_bytes"] - after["offer_bytes"]
         )
         had, has = (each["lent_bytes"] + each["local_lent_bytes"] for each in (before, after))
-        # Leases that were granted between the two looks hide as much of what was freed.
+        # Slabs that were leased or unparked between the two looks hide as much of what was freed.
         granted = after.get("leases_granted", 0) - before.get("leases_granted", 0)
-        freed = had - has + granted * after.get("slab_bytes", 0)
+        unparked = max(0, before.get("parked_bytes", 0) - after.get("parked_bytes", 0))
+        freed = had - has + granted * after.get("slab_bytes", 0) + unparked
         left = max(left, min(e.get("asked", 1) - freed, has) if not e["all"] else 0)
         add(
             ["B3"]

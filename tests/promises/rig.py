@@ -344,7 +344,7 @@ class Host(Node):
         answer, seconds = self.command("reclaim", size), now() - began
         resident = int(Path(f"/proc/{self.process.pid}/statm").read_text().split()[1]) * 4096
         kept = "lent_bytes local_lent_bytes offer_bytes volumes leases_granted slab_bytes".split()
-        brief = lambda s: {k: s[k] for k in kept}
+        brief = lambda s: {k: s[k] for k in (*kept, "parked_bytes")}
         self.rig.log(
             "reclaim",
             began,

@@ -68,6 +68,13 @@ def test_a_partial_reclaim_frees_what_was_asked(broken, lent_after, breaches):
     assert broken([reclaim(lent_after)]) == breaches
 
 
+@pytest.mark.parametrize("unparked, breaches", [(4, set()), (3, {"B3"})])
+def test_slabs_that_were_unparked_meanwhile_count_toward_it(broken, unparked, breaches):
+    event = reclaim(8)
+    event["before"]["parked_bytes"], event["after"]["parked_bytes"] = 8 * M, (8 - unparked) * M
+    assert broken([event]) == breaches
+
+
 def test_a_reclaim_ends_lending_until_the_next_offer(broken):
     assert broken([reclaim(4), status(5, 4)]) == {"B3", "F13"}
     assert not broken([reclaim(4), {"e": "offer", "t": 4, "host": "b", "bytes": 8 * M}, status(5, 4)])
