@@ -16,7 +16,7 @@ until the adviser has raised the limit again, for half a second at most. That en
 | Mount other files over the two | runc refuses a file that is not the cgroup's. |
 | Let the guard raise `memory.max` itself | Two processes would write the limit, and each could take the other's value for the owner's. |
 
-**Cost.** One more process on cgroup v2, and a round trip to it for each opening of those files. If it is frozen, or held by a debugger, those openings wait.
+**Cost.** One more process on cgroup v2, and a round trip to it for each opening of those files. If it is held by a debugger, those openings wait.
 
 **What is left.** [Bug 1020](bug-1020-limit-written-while-no-page-can-leave.md).
 

@@ -12,6 +12,7 @@
 
 #include "adviser/homecoming.h"
 #include "adviser/settings.h"
+#include "container/cgroups/hierarchy.h"
 #include "container/cgroups/oom_shield.h"
 #include "container/openings.h"
 #include "os/pid_file.h"
@@ -223,6 +224,13 @@ void Guard::allow(const Fd& opened) const {
   (void)!::write(events_.get(), &response, sizeof response);
 }
 
+// No other cgroup is safe from being frozen. A frozen guard would hold whoever could thaw it.
+void move_to_root_cgroup() {
+  if (const Status moved = write_file(root_of_cgroups("memory") / "cgroup.procs", "0"); !moved) {
+    spdlog::warn("{}, so do not freeze the agent's cgroup", moved.error().message);
+  }
+}
+
 void end_predecessor(const Path& pid_file) {
   const std::optional<pid_t> earlier = pid_file_owner(pid_file);
   if (const Result<Fd> handle = open_pidfd(earlier.value_or(0));
@@ -242,6 +250,7 @@ Status run_guard(Fd agent, const Path& pid_file) {
   if (!events || ::timer_create(CLOCK_MONOTONIC, &resumption, &timer) < 0) {
     return errno_failure("guard the limits of containers with fanotify");
   }
+  move_to_root_cgroup();
   (void)lock_all_memory();
   run_promptly(0);
   end_predecessor(pid_file);

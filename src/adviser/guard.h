@@ -11,8 +11,8 @@
 // is kept from the OOM killer until the adviser has raised that limit again.
 //
 // Readers pass through it too. So it is a process of its own, which waits for nothing, works while
-// the agent is paused or away, and resumes itself if it is stopped. Its death lets everybody
-// through. See journal/bug-836-lowering-the-limit-kills.md.
+// the agent is paused, frozen or away, and resumes itself if it is stopped. Its death lets
+// everybody through. See journal/bug-836-lowering-the-limit-kills.md.
 namespace spillway::adviser {
 
 // Each message on `agent` is the path of a cgroup, which is guarded for as long as it has a record.

@@ -2,12 +2,10 @@
 
 import pytest
 
-from harness.checks import KnownFailure
 from package.under_systemd import check_scene
 
 pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 1101")
 def test_systemd_answers_while_the_service_is_frozen():
     check_scene("frozen_service.sh", "systemd_answers_while_the_service_is_frozen")
