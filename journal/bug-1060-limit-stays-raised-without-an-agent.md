@@ -1,11 +1,13 @@
-# Bug 1060: after `swap off` with no agent, a cgroup never gets its own limit back
+# Bug 1060: after `swap off` with no agent, a cgroup never got its own limit back
 
-Status: open. Found by: a check of promise W8.
+Status: fixed under `attach`. Found by: a check of promise W8.
 
-**How it shows.** Stop the agent and turn swap off, as `systemctl stop` does. An attached cgroup of 16 MiB gets its total of 48 as its limit, so that its pages fit. It keeps that after its job has ended.
+**How it showed.** Stop the agent and turn swap off, as `systemctl stop` does. An attached cgroup of 16 MiB gets its total of 48 as its limit, so that its pages fit. It kept that after its job had ended.
 
-**Cause.** Only an agent watches for that end. With one, every setting comes back.
+**Cause.** Only an agent watched for that end.
 
-**A possible fix,** not tried. `attach` could outlive the agent, and restore its own cgroup. A pod's limit would need a process that stays behind.
+**Fix.** `attach` sees it too, and restores the cgroup and its pod if no agent answers.
 
-**Test.** `test_it_does_so_after_the_agent_has_stopped` in `promises/test_swap_guests`, an expected failure.
+**What is left.** A container of the hook or of `attach_under` has no such process. Its runtime removes its cgroup, and the next agent restores its pod, or a cgroup that stays.
+
+**Test.** `test_it_does_so_after_the_agent_has_stopped` in `promises/test_swap_guests`.

@@ -1,11 +1,13 @@
-# Bug 1065: under the swap engine, an agent that stops does not call its loans
+# Bug 1065: under the swap engine, an agent that stopped did not call its loans
 
-Status: open. Found by: [a reading of the promises](weakened-promises.md).
+Status: fixed. Found by: [a reading of the promises](weakened-promises.md).
 
-**How it shows.** A container with a limit of 16 MiB holds 40 on a loan. It still has the loan 30 s after the agent's `SIGTERM`, against L4. Loans are off by default.
+**How it showed.** A container with a limit of 16 MiB held 40 on a loan. It still had the loan 30 s after the agent's `SIGTERM`, against L4. Loans are off by default.
 
 **Cause.** A pager gives its loan back by itself when the agent goes. The adviser is part of the agent.
 
-**A possible fix,** not tried. Call them before the agent exits. That would not cover a crash.
+**Fix.** The agent calls them as `spillway reclaim` does, before it exits. A container that is then still frozen for its loan is thawed.
 
-**Test.** `loan_is_called_when_the_agent_stops` in `swap/test_known_gaps`, an expected failure.
+**Cost.** A stop takes up to 10 s longer if a loan is late. After a crash, the loans stay until the next agent runs.
+
+**Test.** `loan_is_called_when_the_agent_stops` in `swap/test_known_gaps`.

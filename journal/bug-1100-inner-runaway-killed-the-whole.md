@@ -1,11 +1,20 @@
-# Bug 1100: a runaway in a small inner cgroup got its whole container killed
+# Bug 1100: a runaway in an inner cgroup got its whole container killed
 
-Status: partly fixed. Found by: an independent check of the fix of [bug 974](bug-974-inner-ban-on-swap.md), which caused it.
+Status: fixed while an agent runs. Found by: an independent check of the fix of [bug 974](bug-974-inner-ban-on-swap.md), which caused it.
 
 **Cause.** That fix lifted every inner `memory.swap.max`. A worker with 8 MiB and 8 of swap then grew until the container reached its total.
 
-**Fix.** An inner cgroup whose `memory.max` is at most half of the resident size keeps its setting.
+**The first fix** left the setting to each inner cgroup whose `memory.max` was at most half of the resident size. A larger one still had no limit, and several small ones could
+together fill the resident size, and hang it.
 
-**What is left.** A larger one is still held only by the container's total. And several small ones that may not swap can together fill the resident size, as in bug 974.
+**Fix.** Those that keep their settings share that half. The adviser holds each of the others to the sum of its two limits, and kills its largest process, or all under `memory.oom.group`.
+It looks twice a second, and before it kills the container for its total. The lifted value is not `max`, so that an owner's `max` is told from it.
 
-**Test.** `test_a_small_inner_cgroup_keeps_its_own_limits` in `tests/swap/test_inner_ban_on_swap.py` fails without the fix. The test after it is expected to fail.
+| not chosen | |
+|---|---|
+| Raise the inner `memory.swap.max` only by what may not stay resident | Copies of resident pages count there, and at that limit nothing is reclaimed. A job that fits would hang. |
+| Leave the kill to the kernel | It kills at `memory.max`, which a cgroup that is larger than the resident size never reaches. |
+
+**Cost.** The cgroup's `memory.events` does not count that kill; the agent's log has it. With no agent, only the container's own stop holds such a runaway.
+
+**Tests.** `tests/swap/test_inner_ban_on_swap.py`.

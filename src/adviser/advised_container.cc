@@ -8,6 +8,7 @@
 #include "adviser/pod_limit.h"
 #include "adviser/unit_drop_in.h"
 #include "base/text.h"
+#include "container/procfs.h"
 #include "container/supervision/kill_notice.h"
 #include "engine/attaching.h"
 #include "os/memory_gauge.h"
@@ -67,6 +68,14 @@ AdvisedContainer::AdvisedContainer(std::shared_ptr<const Cgroup> cgroup, Meter m
       brake_(*cgroup_, record_.may_be_frozen) {
   if (cgroup_->version() == 1 && record_.sizes.resident != 0) {
     same_limit_.emplace(cgroup_->limit_file(), host_.swap_off_pid);
+  }
+}
+
+// Only an adviser takes a loan back, so without one there is no point in being frozen for that.
+AdvisedContainer::~AdvisedContainer() {
+  reclaimers_.assign(cgroup_, 0);
+  if (is_frozen_for_loan_) {
+    brake_.release();
   }
 }
 
@@ -174,14 +183,12 @@ bool AdvisedContainer::look(Instant now, bool swap_is_nearly_full) {
   apply_brake();
   drop_caches_once_frozen();
   choose_excess();
+  count_pinned_pages();
   advice_ = policy_.advise(allowance(), seen_);
   (void)apply_settings();  // What the kernel refuses now is tried again at the next look.
   apply_limit();
   update_record();
-  if (advice_.verdict != Verdict::kLive && !is_being_killed_) {
-    kill(advice_.verdict);
-  }
-  is_being_killed_ = is_being_killed_ && cgroup_->signal_all(SIGKILL);
+  carry_out_verdict();
   if (is_time_to_start_aging(record_.stats) && !std::exchange(has_started_aging_, true)) {
     reclaimers_.run(cgroup_, mark_pages_unused);
   }
@@ -209,6 +216,22 @@ void AdvisedContainer::observe(Instant now, bool swap_is_nearly_full) {
   seen_.swap_is_nearly_full = swap_is_nearly_full;
 }
 
+// A process counts a page each time that it pins it. So that figure is believed only of a container
+// that waits though swap is open and has room, and of which no page is even being written.
+void AdvisedContainer::count_pinned_pages() {
+  if (!advice_.waiting || seen_.usage.writeback != 0 || is_out_of_swap_ ||
+      seen_.swap_is_nearly_full) {
+    wait_explained_at_ = seen_.now;
+  }
+  seen_.pinned = 0;
+  if (seen_.now - wait_explained_at_ >= kStuckForGood && owner_checked_at_ == seen_.now &&
+      check_surroundings(*cgroup_)) {
+    for (const pid_t process : cgroup_->processes()) {
+      seen_.pinned += status_number(live_thread_of(process).value_or(process), "VmPin") * kKiB;
+    }
+  }
+}
+
 // Pages that have been written to swap leave only when reclaim meets them again.
 bool AdvisedContainer::may_page_out() const {
   const bool has_written_pages = cgroup_->version() == 2 && seen_.usage.in_transit > kLoweringStep;
@@ -228,15 +251,10 @@ bool AdvisedContainer::look_after_release(Instant now) {
   granted_ = record_.loan = 0;
   process_ = 0;
   next_look_ = now + kOwnerCheckInterval;
-  std::optional<Record> left = load_released_record(cgroup_->folder());
+  const std::optional<Record> left = load_released_record(cgroup_->folder());
   is_released_ = left.has_value();
   if (left && cgroup_->is_empty() && !pid_file_owner(host_.swap_off_pid)) {
-    // The others are back already, and may have been the fence's.
-    const std::string second_limit = without_second_limit(cgroup_->version()).first;
-    std::erase_if(left->original, [&](const auto& each) { return each.first != second_limit; });
-    restore(*cgroup_, *left);
-    remove_released_record(cgroup_->folder());
-    fit_pod();
+    restore_released(*cgroup_, *left);
   }
   return (is_released_ || record_.supervisor == Supervisor::kRun) && end_if_orphaned();
 }
@@ -346,15 +364,29 @@ bool AdvisedContainer::has_used_up_its_swap() const {
           kept > sizes.throttle_from() + kKernelCountBatch + seen_.charges.swap + free_swap());
 }
 
+// A signal's handler may need any time, so one that is told to end runs for as long as it hardly
+// grows. On version 1 its calls could fail meanwhile.
+bool AdvisedContainer::has_room_to_end() {
+  if (brake_.take_order_to_end() && cgroup_->version() == 2) {
+    room_to_end_ = seen_.charges.resident + kMostCreep;
+  }
+  return seen_.charges.resident < room_to_end_;
+}
+
 void AdvisedContainer::apply_brake() {
   note_shortage();
   is_out_of_swap_ = has_used_up_its_swap();
-  const bool must_stop = (is_slow_to_return_loan() || is_out_of_swap_ || advice_.has_crept) &&
-                         process_ != 0 && !is_being_killed_ && !brake_.is_paused_by_owner();
+  if (!is_out_of_swap_ && !advice_.has_crept) {
+    room_to_end_ = 0;
+  }
+  const bool must_wait = (is_out_of_swap_ || advice_.has_crept) && !has_room_to_end();
+  const bool must_stop = (is_slow_to_return_loan() || must_wait) && process_ != 0 &&
+                         !is_being_killed_ && !brake_.is_paused_by_owner();
   if (const bool flag = must_stop || !brake_.is_thawed(); flag != record_.may_be_frozen) {
     record_.may_be_frozen = flag;
     save_record(*cgroup_, record_);
   }
+  is_frozen_for_loan_ = must_stop && !must_wait;
   brake_.steer(must_stop, seen_.now);
 }
 
@@ -485,17 +517,25 @@ void AdvisedContainer::update_record() {
   }
 }
 
-// What a dead container has left in a tmpfs can be past its total too.
-void AdvisedContainer::kill(Verdict verdict) {
-  if (process_ == 0) {
-    return;
+// A runaway in a cgroup with limits of its own goes first, and alone. What a dead container has
+// left in a tmpfs can be past its total too.
+void AdvisedContainer::carry_out_verdict() {
+  const bool is_doomed = advice_.verdict != Verdict::kLive && !is_being_killed_ && process_ != 0;
+  if ((is_doomed || owner_checked_at_ == seen_.now) && inner_killer_.relieve(*cgroup_)) {
+    usage_read_at_ = {};
+  } else if (is_doomed) {
+    kill(advice_.verdict);
   }
+  is_being_killed_ = is_being_killed_ && cgroup_->signal_all(SIGKILL);
+}
+
+void AdvisedContainer::kill(Verdict verdict) {
   record_.killed_past_total = verdict == Verdict::kPastTotal;
   record_.kill_reason =
       record_.killed_past_total
           ? engine::describe_kill_past_total(seen_.usage.needed, allowance().total)
           : fmt::format(
-                "killing the container: memory that is locked, or is the kernel's own, "
+                "killing the container: memory that is locked, pinned or the kernel's own "
                 "cannot be paged, and fills its limit of {}",
                 format_size(allowance().resident()));
   save_record(*cgroup_, record_);

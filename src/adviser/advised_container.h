@@ -2,6 +2,7 @@
 
 #include "adviser/fallocate_watch.h"
 #include "adviser/growth_brake.h"
+#include "adviser/inner_limits.h"
 #include "adviser/meter.h"
 #include "adviser/page_in_watch.h"
 #include "adviser/reclaimers.h"
@@ -33,7 +34,7 @@ class AdvisedContainer {
   static Result<std::unique_ptr<AdvisedContainer>> watch(Record record, HostOptions host,
                                                          Reclaimers& reclaimers);
   AdvisedContainer(const AdvisedContainer&) = delete;
-  ~AdvisedContainer() { reclaimers_.assign(cgroup_, 0); }
+  ~AdvisedContainer();
 
   uint64_t id() const { return id_; }
   bool is_released() const { return is_released_; }
@@ -60,6 +61,7 @@ class AdvisedContainer {
 
   Allowance allowance() const;
   void observe(Instant now, bool swap_is_nearly_full);
+  void count_pinned_pages();
   bool may_page_out() const;
   void stop_holding();
   bool look_after_release(Instant now);
@@ -71,6 +73,7 @@ class AdvisedContainer {
   bool is_slow_to_return_loan();
   void note_shortage();
   bool has_used_up_its_swap() const;
+  bool has_room_to_end();
   void apply_brake();
   void drop_caches_once_frozen();
   void choose_excess();
@@ -81,6 +84,7 @@ class AdvisedContainer {
   void apply_limit();
   void note_imposed(uint64_t limit);
   void update_record();
+  void carry_out_verdict();
   void kill(Verdict verdict);
 
   const std::shared_ptr<const Cgroup> cgroup_;
@@ -95,12 +99,14 @@ class AdvisedContainer {
   GrowthBrake brake_;
   FallocateWatch fallocate_;
   PageInWatch page_ins_;
+  InnerOomKiller inner_killer_;
   std::optional<SameLimitWatch> same_limit_;
   uint64_t granted_ = 0;
   uint64_t locked_loan_ =
       0;  // What it keeps of a loan, granted or not, for pages that cannot leave.
   uint64_t withheld_ = 0;
   uint64_t room_for_fallocate_ = 0;
+  uint64_t room_to_end_ = 0;
   uint64_t excess_ = 0;         // What it may hold past its limit, so that a system call can end.
   std::future<void> lowering_;  // Valid while a reclaimer writes a limit.
   Observation seen_;
@@ -109,6 +115,7 @@ class AdvisedContainer {
   bool is_released_ = false;
   bool has_ended_ = false;
   bool is_out_of_swap_ = false;
+  bool is_frozen_for_loan_ = false;
   bool has_dropped_caches_ = false;
   bool is_being_killed_ = false;
   bool has_started_aging_ = false;
@@ -117,6 +124,7 @@ class AdvisedContainer {
   Instant saved_at_{};
   Instant loan_in_order_at_ = monotonic_now();
   Instant owner_checked_at_{};
+  Instant wait_explained_at_{};
 };
 
 }  // namespace spillway::adviser

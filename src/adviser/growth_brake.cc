@@ -39,6 +39,7 @@ void GrowthBrake::steer(bool wants_frozen, Instant now) {
       std::ranges::none_of(cgroup_.processes(), is_told_to_end)) {
     return;
   }
+  was_told_to_end_ = wants_frozen && state_ == kFrozen;
   const bool thaws = !wants_frozen || state_ == kFrozen;
   state_ = state_ == kThawed ? kFreezing : kUnknown;
   change_ = start_task("growth-brake", [this, thaws] { return thaws ? thaw() : freeze(); });

@@ -22,6 +22,8 @@ class GrowthBrake {
   // Call it again and again. It thaws for a moment when a process is sent a signal to end it,
   // since a frozen one cannot even be killed.
   void steer(bool wants_frozen, Instant now);
+  // True once for each such thaw.
+  bool take_order_to_end() { return std::exchange(was_told_to_end_, false); }
   // Returns once the container runs.
   void release();
 
@@ -43,6 +45,7 @@ class GrowthBrake {
   Freezer freezer_;
   std::optional<ForeignWrites> owners_writes_;
   State state_;
+  bool was_told_to_end_ = false;
   Instant next_check_{};
   std::future<State> change_;
 };

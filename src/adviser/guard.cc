@@ -6,6 +6,7 @@
 #include <sys/fanotify.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <climits>
 #include <list>
@@ -15,6 +16,7 @@
 #include "container/cgroups/hierarchy.h"
 #include "container/cgroups/oom_shield.h"
 #include "container/openings.h"
+#include "container/procfs.h"
 #include "os/pid_file.h"
 #include "os/pidfd.h"
 #include "os/swap_safety.h"
@@ -23,6 +25,8 @@
 namespace spillway::adviser {
 namespace {
 
+// On a guarded cgroup: the last guard to take it. Two would undo each other's writes for ever.
+constexpr const char* kGuardAttribute = "trusted.spillway.guard";
 constexpr uint64_t kGuardedEvents = FAN_OPEN_PERM | FAN_MODIFY | FAN_CLOSE_WRITE;
 constexpr Duration kPatienceWithAdviser = 500ms;
 constexpr Duration kPatienceWithWriter = 30s;
@@ -61,6 +65,7 @@ class Guard {
   void take_messages();
   Status add(const Path& path);
   void prune();
+  bool is_mine(const Cgroup& cgroup) const;
   bool mark(const Ward& ward, unsigned action) const;
   void take(const fanotify_event_metadata& event);
   static void open_swap(const Ward& ward);
@@ -71,6 +76,7 @@ class Guard {
 
   Fd agent_;
   const pid_t agent_pid_ = ::getppid();
+  const std::string name_ = unique_name_of(::getpid());
   const Fd events_;
   std::list<Ward> wards_;
   Instant pruned_at_{};
@@ -118,6 +124,9 @@ void Guard::take_messages() {
 
 Status Guard::add(const Path& path) {
   TRY_ASSIGN(const Fd place, open_file(path / kSwapMax, O_PATH));
+  if (::setxattr(path.c_str(), kGuardAttribute, name_.data(), name_.size(), 0) < 0) {
+    return errno_failure("set the attribute {}", kGuardAttribute);
+  }
   if (std::ranges::count(wards_, inode_of(place), &Ward::swap_limit_inode) != 0) {
     return {};
   }
@@ -132,12 +141,21 @@ void Guard::prune() {
   pruned_at_ = monotonic_now();
   wards_.remove_if([this](const Ward& ward) {
     if (!ward.held.empty() || ward.shield ||
-        (has_record(ward.cgroup.folder()) && !ward.cgroup.removed())) {
+        (has_record(ward.cgroup.folder()) && !ward.cgroup.removed() && is_mine(ward.cgroup))) {
       return false;
+    }
+    if (is_mine(ward.cgroup)) {
+      ::removexattr(ward.cgroup.folder().c_str(), kGuardAttribute);
     }
     mark(ward, FAN_MARK_REMOVE);
     return true;
   });
+}
+
+bool Guard::is_mine(const Cgroup& cgroup) const {
+  std::string name(name_.size(), '\0');
+  ::getxattr(cgroup.folder().c_str(), kGuardAttribute, name.data(), name.size());
+  return name == name_;
 }
 
 bool Guard::mark(const Ward& ward, unsigned action) const {
@@ -156,7 +174,7 @@ void Guard::take(const fanotify_event_metadata& event) {
   const bool is_ours =
       event.pid == ::getpid() || (agent_ && ::tgkill(agent_pid_, event.pid, 0) == 0);
   const bool is_opening = (event.mask & FAN_OPEN_PERM) != 0;
-  if (ward == wards_.end() || is_ours) {
+  if (ward == wards_.end() || is_ours || !is_mine(ward->cgroup)) {
     return is_opening ? allow(file) : void();
   }
   if (inode == ward->limit_inode && is_opening) {

@@ -20,9 +20,7 @@ constexpr unsigned kMostReclaimers = 4;
 
 // Cgroup v2 takes about a second to give up on pages that are being written.
 constexpr Duration kOverdraftAfter = 50ms;
-constexpr Duration kStuckForGood = 1s;
 constexpr Duration kUnstuckAfter = 200ms;
-constexpr uint64_t kMostCreep = 8 * kMiB;
 
 constexpr Duration kPastTotalConfirmedAfter = 10ms;
 // A new file's inode cannot be dropped until it is written back, which is usually within 35 s.
@@ -199,7 +197,7 @@ Verdict Policy::judge(const Allowance& allowance, const Observation& seen, Durat
   }
   const bool nothing_can_leave =
       seen.usage.writeback == 0 && seen.charges.resident > allowance.throttle_from() &&
-      seen.usage.evictable < allowance.resident() - allowance.throttle_from();
+      seen.usage.evictable < seen.pinned + allowance.resident() - allowance.throttle_from();
   return stuck >= kStuckForGood && nothing_can_leave ? Verdict::kCannotBePaged : Verdict::kLive;
 }
 

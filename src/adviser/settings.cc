@@ -1,12 +1,12 @@
 #include "adviser/settings.h"
 
-#include <sys/xattr.h>
-
 #include <csignal>
 #include <thread>
 
 #include "adviser/growth_brake.h"
 #include "adviser/homecoming.h"
+#include "adviser/inner_limits.h"
+#include "adviser/pod_limit.h"
 #include "adviser/tier_policy.h"
 #include "adviser/unit_drop_in.h"
 #include "base/text.h"
@@ -17,8 +17,6 @@ namespace {
 
 constexpr const char* kOomControl = "memory.oom_control";
 constexpr const char* kMemoryAndSwapLimit = "memory.memsw.limit_in_bytes";
-// On a cgroup inside a container, on version 2: the memory.swap.max that it had.
-constexpr const char* kInnerLimitAttribute = "trusted.spillway.opened";
 // Past its share of swap, so that a container which has used that up can still page.
 constexpr uint64_t kRoomToExchange = 8 * kMiB;
 
@@ -27,29 +25,6 @@ std::string format_limit(int cgroup_version, uint64_t bytes) {
     return "max";
   }
   return std::to_string(round_down(bytes < Cgroup::kUnlimited ? bytes : INT64_MAX, kPageSize));
-}
-
-// Pages that could not leave an inner cgroup would keep the whole container throttled. One
-// that is limited to half of it cannot, and needs its setting to stop a runaway.
-void lift_inner_limit(const Path& inner, uint64_t resident) {
-  if (const std::string most = read_setting(inner / "memory.max");
-      most != "max" && to_number(most) <= resident / 2) {
-    return;
-  }
-  const std::string own = read_setting(inner / kSwapMax);
-  if (!own.empty() && own != "max" &&
-      ::setxattr(inner.c_str(), kInnerLimitAttribute, own.data(), own.size(), 0) == 0) {
-    (void)write_file(inner / kSwapMax, "max");
-  }
-}
-
-void restore_inner_limit(const Path& inner) {
-  std::array<char, 32> own{};
-  const ssize_t length = ::getxattr(inner.c_str(), kInnerLimitAttribute, own.data(), own.size());
-  if (length > 0 && read_setting(inner / kSwapMax) == "max") {
-    (void)write_file(inner / kSwapMax, std::string_view(own.data(), length));
-  }
-  ::removexattr(inner.c_str(), kInnerLimitAttribute);
 }
 
 }  // namespace
@@ -123,15 +98,14 @@ Settings read_settings(const Cgroup& cgroup) {
 }
 
 void update_nested(const Cgroup& cgroup, const Settings& ours, const Settings& original) {
-  (void)for_each_cgroup(cgroup.folder(), [&](const Path& nested) {
-    if (has_record(nested)) {
-      return;
+  if (cgroup.version() == 2) {
+    if (const std::optional<Record> record = load_record(cgroup.folder())) {
+      lift_inner_limits(cgroup, record->sizes.resident_for(record->configured));
     }
-    if (cgroup.version() == 2) {
-      if (const std::optional<Record> record = load_record(cgroup.folder())) {
-        lift_inner_limit(nested, record->sizes.resident_for(record->configured));
-      }
-    } else if (ours.contains(kSwappiness) && original.contains(kOomControl)) {
+    return;
+  }
+  (void)for_each_cgroup(cgroup.folder(), [&](const Path& nested) {
+    if (!has_record(nested) && ours.contains(kSwappiness) && original.contains(kOomControl)) {
       (void)write_file(nested / kSwappiness, ours.at(kSwappiness));
       (void)write_file(nested / kOomControl, original.at(kOomControl));
     }
@@ -150,12 +124,23 @@ void restore(const Cgroup& cgroup, const Record& record) {
     (void)cgroup.set_limit(record.configured);
   }
   update_nested(cgroup, record.original, record.original);
-  (void)for_each_cgroup(cgroup.folder(), restore_inner_limit);
+  restore_inner_limits(cgroup);
   remove_record(cgroup);
   if (record.original.contains(kSwapMax)) {  // Until now the guard may have undone that write.
     (void)write_file(cgroup.folder() / kSwapMax, record.original.at(kSwapMax));
   }
   remove_drop_in(cgroup.path());
+}
+
+void restore_released(const Cgroup& cgroup, Record left) {
+  // The others are back already, and may have been the fence's.
+  const std::string second_limit = without_second_limit(cgroup.version()).first;
+  std::erase_if(left.original, [&](const auto& each) { return each.first != second_limit; });
+  restore(cgroup, left);
+  remove_released_record(cgroup.folder());
+  if (!left.pod.empty()) {
+    fit_pod_limit(cgroup.path().parent_path());
+  }
 }
 
 void release_all(const Path& agent_socket) {

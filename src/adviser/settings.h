@@ -49,6 +49,8 @@ void update_nested(const Cgroup& cgroup, const Settings& ours, const Settings& o
 // Puts the record's original settings and limit back, and removes it. If that lowers a limit, it
 // waits for reclaim. Pages that are in swap stay there until they are touched.
 void restore(const Cgroup& cgroup, const Record& record);
+// The same for the released record of a container that has ended.
+void restore_released(const Cgroup& cgroup, Record left);
 
 // For turning the host's swap off, from any process, whether or not the agent with this socket
 // runs. Restores all its containers, but with their totals as their limits, and leaves each a

@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "adviser/homecoming.h"
 #include "adviser/meter.h"
 #include "adviser/record.h"
 #include "adviser/settings.h"
@@ -142,6 +143,21 @@ Status bring_home(const Cgroup& cgroup, const Path& agent, const AttachRequest& 
                  format_size(left));
 }
 
+// Until the limit is the total, `swap off` is still at work, and would raise it again.
+void give_limit_back_after_swap_off(const Cgroup& cgroup, const Path& agent,
+                                    const AttachRequest& request) {
+  const std::optional<Record> left = load_released_record(cgroup.folder());
+  if (!left || !cgroup.is_empty()) {
+    return;
+  }
+  const Result<Detached> answer =
+      ask_agent<Detached>(agent, DetachRequest{request.cgroup, request.cgroup_id});
+  if (!answer && answer.error().code == kAgentAway &&
+      cgroup.limit().value_or(Cgroup::kUnlimited) == total_limit(*left)) {
+    restore_released(cgroup, *left);
+  }
+}
+
 class SwapEngine final : public engine::Engine {
  public:
   Result<int> run(const engine::RunOptions& options) override {
@@ -182,6 +198,8 @@ class SwapEngine final : public engine::Engine {
           meter->usage().needed <= record->configured) {
         restore(cgroup, *record);
       }
+    } else {
+      give_limit_back_after_swap_off(cgroup, agent, request);
     }
     return {};
   }

@@ -242,6 +242,15 @@ Status Agent::reload() {
 }
 
 void Agent::prepare_to_stop() {
+  if (swap_containers_ && !swap_containers_->list().empty()) {
+    is_calling_loans_ = true;
+    local_loans_.reclaim(UINT64_MAX, [this](const Result<uint64_t>& freed) {
+      is_calling_loans_ = false;
+      if (!freed) {
+        spdlog::warn("stopping, though {}", freed.error().message);
+      }
+    });
+  }
   if (unsaved_bytes() == 0) {
     return;
   }

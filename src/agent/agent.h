@@ -32,8 +32,10 @@ class Agent {
   // has an error, which is also logged, nothing changes.
   Status reload();
 
-  // Starts to save, or have moved, the pages that are in this host's memory alone.
+  // Starts to save, or have moved, the pages that are in this host's memory alone, and to call
+  // the local loans that only the adviser can take back.
   void prepare_to_stop();
+  bool may_stop() const { return unsaved_bytes() == 0 && !is_calling_loans_; }
   uint64_t unsaved_bytes() const { return donor_->stats().unsaved_bytes; }
   // Logs what stopping now will cost.
   void announce_stop() const;
@@ -68,6 +70,7 @@ class Agent {
   RackSource rack_source_ = RackSource::kConfiguration;
   bool awaits_first_swap_ = false;
   LocalLoans local_loans_;
+  bool is_calling_loans_ = false;
   Fd pid_file_;
   std::unique_ptr<SystemEnvironment> system_;
   std::unique_ptr<Donor> donor_;

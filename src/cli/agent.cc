@@ -64,7 +64,7 @@ Result<int> run_agent(const AgentOptions& options) {
     }
   }
   agent->prepare_to_stop();
-  while (agent->unsaved_bytes() != 0) {
+  while (!agent->may_stop()) {
     loop->turn(Duration::max());
   }
   agent->announce_stop();

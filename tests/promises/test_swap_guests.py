@@ -57,8 +57,5 @@ def test_swap_off_gives_every_cgroup_its_settings_back(kernel):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 1060: only an agent lowers the limit of a container that has ended")
 def test_it_does_so_after_the_agent_has_stopped():
-    status = play("settings_come_back_without_an_agent", "6.12")
-    known_failure_if(status == BUG_SHOWS)
-    assert status == 0
+    assert play("settings_come_back_without_an_agent", "6.12") == 0

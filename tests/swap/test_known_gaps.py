@@ -17,16 +17,20 @@ def bug(number, kernel, check, settings=""):
                         marks=pytest.mark.xfail(raises=KnownFailure, reason=f"bug {number}"))
 
 
+def fixed(number, kernel, check, settings=""):
+    return pytest.param(kernel, check, settings, id=f"{check}-{number}")
+
+
 @pytest.mark.parametrize("kernel, check, settings", [
+    fixed(1063, "6.12", "pinning_more_than_the_limit_ends_in_a_kill"),
+    fixed(1065, "6.12", "loan_is_called_when_the_agent_stops", 'lend_locally = "128M"\nloan_return_rate = "200M"'),
     bug(440, "6.1", "call_waits_without_an_agent"),
     bug(367, "6.12", "attach_leaves_no_file_in_swap"),
     bug(369, "6.12", "first_container_is_paged_once_the_agent_answers", None),
     bug(443, "6.1", "deep_polling_ring_ends"),
     bug(839, "6.12", "large_fallocates_keep_the_limit"),
     bug(849, "6.12", "pod_keeps_to_its_limit_beside_files_that_were_left"),
-    bug(1063, "6.12", "pinning_more_than_the_limit_ends_in_a_kill"),
     bug(1064, "6.12", "no_container_takes_all_of_the_swap", 'swap_size = "64M"'),
-    bug(1065, "6.12", "loan_is_called_when_the_agent_stops", 'lend_locally = "128M"\nloan_return_rate = "200M"'),
     bug(1066, "6.12", "total_holds_without_an_agent")])
 def test_a_known_gap(kernel, check, settings):
     commands = "".join((HERE / name).read_text() for name in ("waiting.sh", "scenes/common.sh", "known_gaps.sh"))

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "container/cgroups/cgroup.h"
+
+// On cgroup v2, pages that may not leave a cgroup inside a container would keep the whole container
+// throttled. So such a cgroup's memory.swap.max is lifted, and the adviser holds it to the sum of
+// its two limits instead. See journal/bug-1100-inner-runaway.md.
+namespace spillway::adviser {
+
+// Those whose memory.max add up to half of the `resident` size keep their settings.
+void lift_inner_limits(const Cgroup& container, uint64_t resident);
+void restore_inner_limits(const Cgroup& container);
+
+// Does the OOM killer's work for the cgroups whose limits on swap are lifted.
+class InnerOomKiller {
+ public:
+  // Kills in one that is past its own limits, once its last victim has gone. Returns whether the
+  // container is about to shrink, or just has, so that earlier readings are no ground for a kill.
+  bool relieve(const Cgroup& container);
+
+ private:
+  Fd victim_;
+};
+
+}  // namespace spillway::adviser

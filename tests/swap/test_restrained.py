@@ -1,0 +1,17 @@
+"""What holds a container back does it no other harm. See restrained.sh."""
+
+import pytest
+
+from swap.guests import HERE, run_checks
+
+pytestmark = [pytest.mark.guest, pytest.mark.long]
+
+SMALL_SWAP = 'swap_size = "64M"'
+
+
+@pytest.mark.parametrize("kernel, scene, settings", [
+    ("6.12", "one_guard_is_left_when_its_pid_file_has_gone", ""),
+    ("6.12", "waiting_job_can_handle_sigterm", SMALL_SWAP)], ids=lambda value: value.partition(" ")[0])
+def test_a_restraint(kernel, scene, settings):
+    commands = "".join((HERE / name).read_text() for name in ("waiting.sh", "held_limits.sh", "restrained.sh")) + scene
+    assert run_checks("adviser.sh", commands, kernel, ["nbd"], cluster=["--set", f'engine = "swap"\n{settings}']) == 0
