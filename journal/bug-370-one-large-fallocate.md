@@ -12,13 +12,11 @@ tmpfs under 16 MiB fails likewise, with `ENOMEM`, on cgroup v2 too.
 from a `write` to a tmpfs, which must keep to the limit. So when unmapped shared memory grows, it reads the kernel stacks of the container's running
 threads. The kernel shows no stack of a thread that is on a processor, so the adviser moves to that processor for the moment.
 
-That alone broke the limit by the whole excess: the Java job had a peak of 382 MiB under its 300.
+**What it costs.** The limit is broken by the whole excess, for a while. That Java job gives the right result, with a peak of 382 MiB under its 300.
 
-**Holding the limit.** The kernel does swap such a page once it has been cleared, which its first use does. So a thread of the agent follows the call, and reads its pages
-through a mapping. `cachestat` tells them from holes. This had been rejected, since the call is quicker. But the thread need only stay ahead of reclaim, which starts
-later and is slower. The limit is now raised only if what is not yet cleared fills half of it. The Java job's peak is 298 MiB.
-
-**What it costs.** The agent clears those pages, and they stay allocated if the call then fails.
+**A failed attempt to hold the limit.** The kernel does swap such a page once it has been cleared, which its first use does. So a thread of the agent followed the call, and read its pages
+through a mapping. The Java job's peak fell to 298 MiB. But the job can change the file meanwhile. That thread refilled a punched hole, which a program then read as zeros in place of what its own
+userfaultfd would have given (bug 1190). It kept deleted files alive (1191), and the pages of a call that failed (1192). It has been removed. The agent must not open a job's file.
 
 | not chosen | |
 |---|---|
@@ -26,8 +24,6 @@ later and is slower. The limit is now raised only if what is not yet cleared fil
 | Act on the kernel's notice of reclaim | Too late, by the source: one fruitless round of reclaim meets enough pages to fail the call. |
 
 **What remains.** It is a race. The call took 2 GiB a second here, and the adviser looks every 20 ms. With no agent it fails as before.
-Pages past the file's end cannot be reached, nor any before Linux 6.5, so those calls still pass the limit.
 
-**Tests.** `makes_one_fallocate_larger_than_its_limit` and `holds_the_limit_while_it_writes_a_tmpfs_file` in `tests/swap/waiting.sh`;
-`holds_the_limit_through_one_large_fallocate` in `tests/swap/held_limits.sh`.
-`test_one_fallocate_can_be_larger_than_the_limit`, at 16 MiB, is expected to fail.
+**Tests.** `makes_one_fallocate_larger_than_its_limit` and `holds_the_limit_while_it_writes_a_tmpfs_file` in `tests/swap/waiting.sh`.
+Expected to fail: `holds_the_limit_through_one_large_fallocate` in `tests/swap/known_gaps.sh`, and `test_one_fallocate_can_be_larger_than_the_limit`, at 16 MiB.

@@ -9,7 +9,7 @@ Status: fixed for calls of under an eighth of the limit. Found by: an independen
 **Fix.** The adviser measures the call. `/proc/TID/syscall` says only "running". But the file's time changes when a call ends, so what the file has gained since then
 is this call's. Nothing is lent while the running calls together have under an eighth of the limit.
 
-**What is left.** A larger call gets room for what it has allocated, and 256 MiB more, until its pages [are being cleared](bug-370-one-large-fallocate.md). That passes a small limit
-even if the call would have fitted, but no longer adds up from call to call.
+**What is left.** A larger call gets room for what it has allocated, and 256 MiB more. That passes a small limit even if the call would have fitted.
+To clear its pages from outside, so that they could leave, [failed](bug-370-one-large-fallocate.md).
 
 **Test.** `holds_the_limit_through_small_fallocates` in `tests/swap/owners_limits.sh`.

@@ -13,7 +13,6 @@ namespace {
 constexpr uint64_t kHarmlessShareDivisor = 8;
 // What a call may allocate before a late adviser has looked again.
 constexpr uint64_t kRoomAhead = 256 * kMiB;
-constexpr size_t kMostClearers = 4;
 constexpr int kMostVisits = 3;
 constexpr size_t kMostFilesRemembered = 4096;
 constexpr uint64_t kStatBlock = 512;
@@ -87,36 +86,7 @@ uint64_t FallocateWatch::room_needed(const Cgroup& cgroup, const Usage& usage, u
     read_files(caller, growing);
   }
   const uint64_t size = size_of_calls();
-  if (size < harmless) {
-    clearers_.clear();
-    return 0;
-  }
-  keep_clearers();
-  uint64_t cleared = 0;
-  for (const auto& [caller, growing] : callers_) {
-    const SharedFile& file = files_[growing];
-    cleared +=
-        std::min(file.bytes_of_call, minus_or_zero(cleared_of(growing), file.cleared_before_call));
-  }
-  return size - cleared + std::max(limit / 2, cleared == 0 ? kRoomAhead : 0);
-}
-
-void FallocateWatch::keep_clearers() {
-  std::erase_if(clearers_, [this](const auto& clearer) {
-    return std::ranges::none_of(callers_,
-                                [&](const auto& caller) { return caller.second == clearer.first; });
-  });
-  for (const auto& [caller, growing] : callers_) {
-    SharedFile& file = files_[growing];
-    if (clearers_.size() < kMostClearers && clearers_.try_emplace(growing, file.path).second) {
-      file.cleared_before_call = 0;
-    }
-  }
-}
-
-uint64_t FallocateWatch::cleared_of(FileId file) const {
-  const auto clearer = clearers_.find(file);
-  return clearer == clearers_.end() ? 0 : clearer->second.cleared_bytes();
+  return size < harmless ? 0 : size + std::max(limit / 2, kRoomAhead);
 }
 
 uint64_t FallocateWatch::size_of_calls() {
@@ -154,9 +124,7 @@ void FallocateWatch::read_files(pid_t caller, FileId& growing) {
       const double share =
           std::clamp(to_seconds(now - changed_at) / to_seconds(unwatched), 0.0, 1.0);
       file.bytes_of_call = static_cast<uint64_t>(share * static_cast<double>(growth));
-      file.cleared_before_call = cleared_of(id);
     }
-    file.path = descriptor;
     if (growth > most_growth) {
       most_growth = growth;
       last_grown_ = growing = id;

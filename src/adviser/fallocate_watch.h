@@ -2,16 +2,15 @@
 
 #include <map>
 
-#include "adviser/page_clearer.h"
 #include "adviser/usage.h"
 #include "base/clock.h"
 #include "container/cgroups/cgroup.h"
 
 namespace spillway::adviser {
 
-// Sees a container through a large fallocate() of a memfd or a tmpfs file. The kernel swaps no page
-// of such a call that a PageClearer has not reached, and fails it if reclaim finds nothing else.
-// See journal/bug-370-one-large-fallocate.md.
+// Tells whether a container is in a large fallocate() of a memfd or a tmpfs file. The kernel swaps
+// no page of such a call until it returns, and fails the call if reclaim finds nothing else.
+// It must never open a job's file: see journal/bug-370-one-large-fallocate.md.
 class FallocateWatch {
  public:
   // How much the container must be able to hold, so that no call fails; zero if none is in danger.
@@ -28,18 +27,13 @@ class FallocateWatch {
     Duration read_at{};
     uint64_t bytes = 0;
     uint64_t bytes_of_call = 0;
-    Path path;
-    uint64_t cleared_before_call = 0;
   };
 
   void read_files(pid_t caller, FileId& growing);
   uint64_t size_of_calls();
-  void keep_clearers();
-  uint64_t cleared_of(FileId file) const;
 
   std::map<FileId, SharedFile> files_;  // Those that callers have had open.
   std::map<pid_t, FileId> callers_;     // Threads, and the file of each that last grew most.
-  std::map<FileId, PageClearer> clearers_;
   FileId last_grown_;  // It stands for a new caller's, whose sibling may have been read first.
   uint64_t needed_before_ = 0;
 };

@@ -90,16 +90,6 @@ owners_pause_outlasts_the_wait() {
   ends_with 0
 }
 
-# Bug 370. As ZGC does, it gives the file its size first.
-holds_the_limit_through_one_large_fallocate() {
-  start_puppet spillway run --memory 128M -- sh -c 'truncate -s 224M /dev/shm/heap && fallocate -l 224M /dev/shm/heap && exec "$0"'
-  peak=$(cat "$top"/spillway-"$job"-*/"$peak_file")
-  [ "$peak" -le $((136 * MIB)) ] || fail "its peak is $((peak / MIB)) MiB"
-  head -c $((224 * MIB)) /dev/zero | cmp - /dev/shm/heap
-  rm /dev/shm/heap
-  ends_with 0
-}
-
 # Bug 442, on version 1. Its own limit is written first, which must change nothing.
 total_can_be_lowered_to_the_resident_size() {
   cgroup=$top/sized

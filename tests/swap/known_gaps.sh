@@ -98,6 +98,16 @@ large_fallocates_keep_the_limit() {
   end_at_once
 }
 
+# As ZGC does, it gives the file its size first.
+holds_the_limit_through_one_large_fallocate() {
+  start_puppet spillway run --memory 128M -- sh -c 'truncate -s 224M /dev/shm/heap && fallocate -l 224M /dev/shm/heap && exec "$0"'
+  peak=$(cat "$top"/spillway-"$job"-*/"$peak_file")
+  head -c $((224 * MIB)) /dev/zero | cmp - /dev/shm/heap
+  rm /dev/shm/heap
+  ends_with 0
+  [ "$peak" -le $((136 * MIB)) ] || bug_shows "its peak is $((peak / MIB)) MiB"
+}
+
 no_container_takes_all_of_the_swap() {
   spillway run --memory 8M -- dd if=/dev/zero of=/dev/shm/hog bs=64k count=2048 &
   await 'is_listed "waiting for swap"'

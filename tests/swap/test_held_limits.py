@@ -28,8 +28,7 @@ def long(kernel, scene):
     long("6.12", "limit_can_be_written_while_it_waits"),
     long("7.x", "limit_can_be_written_while_it_waits"),
     long("6.12", "crowd_that_fits_its_two_limits_ends"),
-    long("6.12", "owners_pause_outlasts_the_wait"),
-    long("6.12", "holds_the_limit_through_one_large_fallocate")])
+    long("6.12", "owners_pause_outlasts_the_wait")])
 def test_a_limit_holds(kernel, scene):
     commands = "".join((HERE / name).read_text() for name in ("waiting.sh", "held_limits.sh")) + scene
     size = '\nswap_size = "64M"' if scene in IN_SMALL_SWAP else ""

@@ -27,6 +27,7 @@ def fixed(number, kernel, check, settings=""):
     bug(440, "6.1", "call_waits_without_an_agent"),
     bug(367, "6.12", "attach_leaves_no_file_in_swap"),
     bug(369, "6.12", "first_container_is_paged_once_the_agent_answers", None),
+    bug(370, "6.12", "holds_the_limit_through_one_large_fallocate"),
     bug(443, "6.1", "deep_polling_ring_ends"),
     bug(839, "6.12", "large_fallocates_keep_the_limit"),
     bug(849, "6.12", "pod_keeps_to_its_limit_beside_files_that_were_left"),

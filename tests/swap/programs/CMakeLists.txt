@@ -34,3 +34,6 @@ target_link_libraries(sieve PRIVATE program_kit)
 
 add_executable(host_habits host_habits.cc)
 target_link_libraries(host_habits PRIVATE program_kit)
+
+add_executable(allocated_files allocated_files.cc)
+target_link_libraries(allocated_files PRIVATE program_kit)
