@@ -28,8 +28,19 @@ where `read` does not reach. If it is blank and the file's ctime has changed, th
 
 **Cost.** Four stores and a multiplication for each cell that changes, and 12 KiB and one segment for each volume. The state's version stays 1.
 
-**What is left.** Without the segment, a volume does not notice a folder that is replaced whole by a copy that ac820ce left, which looks like an upgrade. Nor a copy after which `witness` was deleted,
-or one of a process that could lock no memory.
+**A folder with no witness** still looked like an upgrade: a copy that ac820ce had left, or one whose `witness` was deleted. Now a volume that has had that file needs it.
+That it has had one is told by `origin`, and by an empty file in its folder on local disk, which a worker makes so that a frozen disk holds up no revival.
+It costs a volume whose `witness` alone is deleted, as with any other of its files. With the real ac820ce, a copy from before the upgrade is refused, and going back and forth still works.
+
+**What donors know** is not enough. They hear of no trim and of no page on local disk. The epoch that they keep rises only with a new connection, and the slabs that they list change only with a new stripe.
+So a rewritten page shows in neither, and a page that the old folder lacks is read as zeros without any donor. To tell them more would make each trim wait for a donor, and each revival too, against R2.
+
+**What is left, and why no fix is possible.** Take a volume that ac820ce runs, kill it, and copy its folder. In one history it is upgraded at once. In another, ac820ce revives it and trims a page, and the copy is put back over the files before the upgrade.
+The trim has changed only the folder, so no later program can tell the two apart, and the first must be accepted. The same holds for whoever takes every witness back in time along with the folder:
+a new IPC namespace, and also the note on local disk removed, or an inner witness that the kernel has wiped, or one that could not be locked in memory.
 After going back to a build that keeps no witness, a volume with no donor at all that only trims there is refused by the next upgrade.
 
-**Test.** `device/test_old_state.py` fails without the fix, and its case without either witness is expected to fail. `LastingState.AgreesWithItsWitnessAfterEveryInstruction` shows that no kill causes a refusal.
+**A copy that was accepted** in one random run gave no stale page. A copy in which no page has changed is accepted on purpose, since it is the latest state.
+`test_a_copy_is_accepted_only_if_no_page_has_changed` holds that under random requests.
+
+**Test.** `device/test_old_state.py` fails without the fixes, and its case of a trim by 0.1.0 is expected to fail. `LastingState.AgreesWithItsWitnessAfterEveryInstruction` shows that no kill causes a refusal.

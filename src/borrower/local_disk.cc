@@ -76,6 +76,9 @@ Status LocalDisk::start_move(const Path& disk_directory) {
       (*self)->end_move(outcome);
     }
   }));
+  if (const std::optional<Path> note = state_.witness_note_in(disk_directory)) {
+    disk_.leave_note(*note);
+  }
   has_folder_ = true;
   set_limit(limit_);
   return {};

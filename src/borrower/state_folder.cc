@@ -22,6 +22,8 @@ constexpr const char* kOriginFile = "origin";
 // The disk directories that have followed that of the terms, each ended by a zero byte.
 constexpr const char* kMovesFile = "moves";
 constexpr std::string_view kMarkerPrefix = "id-";
+// In the volume's folder on local disk, which no copy of the state folder takes back in time.
+constexpr const char* kWitnessNote = "witnessed";
 constexpr const char* kRefugeSuffix = ".rescued";
 
 Error put_back_from_a_copy() {
@@ -73,7 +75,12 @@ Status StateFolder::read(const std::vector<std::string>& names) {
   marker_name_ = *marker;
   disk_directories_ = {terms_->system.disk_directory};
   TRY(std::ranges::count(names, kMovesFile) != 0 ? read_moves() : Status());
-  return check_that_it_is_the_original(std::ranges::count(names, kOriginFile) != 0);
+  const bool has_origin = std::ranges::count(names, kOriginFile) != 0;
+  has_had_witness_ =
+      has_origin || std::ranges::any_of(disk_directories_, [this](const Path& directory) {
+        return ::access((disk_folder_in(directory) / kWitnessNote).c_str(), F_OK) == 0;
+      });
+  return check_that_it_is_the_original(has_origin);
 }
 
 // A copy would free the original's slabs, or serve pages that have been overwritten since. And the
@@ -112,16 +119,18 @@ Result<Path> StateFolder::read_origin() const {
 }
 
 Status StateFolder::disown_copies() {
-  if (witness_file_) {
-    witness_file_->stamp();
+  if (!witness_file_) {
+    return {};  // The next process would take an origin without it for a copy's.
   }
+  witness_file_->stamp();
   TRY_ASSIGN(const uint64_t inode, store_->next_inode());
   const std::string fixed =
       std::string(reinterpret_cast<const char*>(&inode), sizeof inode) + store_->folder().string();
   return StateFile::write(*store_, kOriginFile, std::as_bytes(std::span(fixed)));
 }
 
-// To refuse a revival for want of one would lose every page.
+// To refuse a revival for want of one would lose every page. But only a copy, or a hand, takes away
+// the file that the volume has once had.
 Status StateFolder::call_witnesses() {
   const auto do_without = [this](const Error& error) {
     spdlog::warn("files that are put back in {} may go unnoticed: {}", store_->folder().string(),
@@ -132,7 +141,11 @@ Status StateFolder::call_witnesses() {
   } else {
     do_without(witness.error());
   }
-  Result<WitnessFile> file = WitnessFile::open(*store_);
+  Result<WitnessFile> file =
+      has_had_witness_ ? WitnessFile::open(*store_) : WitnessFile::open_or_make(*store_);
+  if (!file && has_had_witness_) {
+    return file.error().within("it may have been put back from a copy");
+  }
   if (!file) {
     do_without(file.error());
     return {};
@@ -179,6 +192,11 @@ Result<Path> StateFolder::link_disk_folder(const Path& disk_directory) {
     disk_directories_.push_back(disk_directory);
   }
   return disk_folder_in(disk_directory);
+}
+
+std::optional<Path> StateFolder::witness_note_in(const Path& disk_directory) const {
+  return witness_file_ ? std::optional(disk_folder_in(disk_directory) / kWitnessNote)
+                       : std::nullopt;
 }
 
 Path StateFolder::refuge() const {

@@ -31,6 +31,9 @@ class StateFolder {
   // Adds one. Returns the folder there for the volume's slabs, which the agent removes once the
   // marker is gone.
   Result<Path> link_disk_folder(const Path& disk_directory);
+  // The empty file to make there, which tells this folder from a copy that an older program has
+  // left. None if the folder has no witness either.
+  std::optional<Path> witness_note_in(const Path& disk_directory) const;
   // The disk directory for files that have been deleted. It is beside the old one, whose own path
   // the operator may be about to use, as for a link.
   Path refuge() const;
@@ -63,6 +66,7 @@ class StateFolder {
   std::string marker_name_;
   std::optional<Terms> terms_;
   std::vector<Path> disk_directories_;
+  bool has_had_witness_ = false;  // In an earlier process.
   bool is_unfinished_ = false;
 };
 

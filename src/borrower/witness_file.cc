@@ -11,10 +11,14 @@ constexpr const char* kWitnessFile = "witness";
 
 }  // namespace
 
-Result<WitnessFile> WitnessFile::open(MappedStateStore& store) {
+Result<WitnessFile> WitnessFile::open_or_make(MappedStateStore& store) {
   if (const auto found = store.inode_of(kWitnessFile); !found && found.error().code == ENOENT) {
     TRY(StateFile::write(store, kWitnessFile, {}, bytes_of(uint64_t{0})));
   }
+  return open(store);
+}
+
+Result<WitnessFile> WitnessFile::open(MappedStateStore& store) {
   WitnessFile opened(store);
   TRY_ASSIGN(opened.file_, StateFile::open(store, kWitnessFile));
   if (!opened.file_.fixed().empty() || opened.file_.changing().size() != sizeof(uint64_t)) {

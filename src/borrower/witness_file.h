@@ -10,8 +10,9 @@ namespace spillway {
 // so no copy of the file has them. See docs/state-format.md.
 class WitnessFile {
  public:
-  // Makes it if there is none. `store` must outlive it.
+  // `store` must outlive it.
   static Result<WitnessFile> open(MappedStateStore& store);
+  static Result<WitnessFile> open_or_make(MappedStateStore& store);
 
   const MappedFile& witness() const { return witness_; }
   // Whether the file has been cut or replaced since stamp(), which has wiped the witness.

@@ -102,7 +102,7 @@ def test_a_volume_leaves_a_bad_disk_for_a_sound_one(cluster, state, start_device
     try:
         device.write(b"a" * 2 * MIB)
         device.connect().trim(MIB, 0)
-        wait_until(lambda: any(file.stat().st_blocks < 64 for file in host.directory.glob("mount/volumes/*/*")),
+        wait_until(lambda: any(file.stat().st_blocks < 64 for file in host.directory.glob("mount/volumes/*/*.*")),
                    "one file is empty, and so can be copied even from a disk that has failed")
         host.kill()
         freeze() if trouble == "frozen" else fail_disk(host)

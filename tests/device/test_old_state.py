@@ -1,5 +1,6 @@
 """State that is old, or that the agent has given up, is refused before anything is served."""
 
+import random
 import shutil
 import subprocess
 import time
@@ -77,9 +78,8 @@ def test_a_copy_from_before_the_last_revival_is_refused_without_a_witness(cluste
         start()
 
 
-@pytest.mark.parametrize("put_back", ["every_file", "one_stripe", "without_truncating", pytest.param(
-    "without_either_witness", marks=pytest.mark.xfail(
-        raises=KnownFailure, reason="bug 801: a folder with no witness looks like an upgrade"))])
+@pytest.mark.parametrize("put_back", ["every_file", "one_stripe", "without_truncating",
+                                      "without_either_witness", "with_an_empty_witness"])
 def test_a_later_copy_is_refused_in_a_new_ipc_namespace(cluster, state, start_device, tmp_path, put_back):
     def start():
         return start_device(cluster[0], SIZE, state=state, wrapper=["unshare", "--ipc"])
@@ -95,9 +95,79 @@ def test_a_later_copy_is_refused_in_a_new_ipc_namespace(cluster, state, start_de
         subprocess.run(["dd", f"if={file}", f"of={state / file.name}", *keep_length], check=True)
     if put_back == "without_either_witness":
         (state / "witness").unlink()
+    if put_back == "with_an_empty_witness":
+        (state / "witness").write_bytes(b"")
+    for _ in range(2):
+        with pytest.raises(RuntimeError, match="put back from"):
+            start()
+
+
+@pytest.mark.parametrize("changed_by", ["this release", pytest.param("0.1.0", marks=pytest.mark.xfail(
+    raises=KnownFailure, reason="bug 801: 0.1.0 leaves no trace of a trim outside the folder"))])
+def test_a_copy_that_the_first_release_left_is_refused(cluster, state, start_device, tmp_path, changed_by):
+    def start():
+        return start_device(cluster[0], SIZE, state=state, wrapper=["unshare", "--ipc"])
+
+    def kill_as_the_first_release(device):
+        disk = cluster[0].directory / "disk"
+        [note] = wait_until(lambda: list(disk.glob("volumes/*/witnessed")), "it has left its note")
+        device.kill()
+        for file in note, state / "origin", state / "witness":
+            file.unlink()
+
+    device = start()
+    device.write(b"a" * MIB)
+    kill_as_the_first_release(device)
+    copy_over(state, tmp_path / "backup")
+    device = start()
+    assert device.connect().pread(MIB, 0) == b"a" * MIB
+    device.connect().trim(PAGE, 0)
+    if changed_by == "0.1.0":
+        kill_as_the_first_release(device)
+    else:
+        wait_until(lambda: any(cluster[0].directory.glob("disk/volumes/*/witnessed")), "it has again")
+        device.kill()
+    shutil.rmtree(state)
+    copy_over(tmp_path / "backup", state)
     for _ in range(2):
         with pytest.raises(RuntimeError, match="put back from"):
             known_failure_if(start().connect().pread(PAGE, 0) == b"a" * PAGE)
+
+
+def test_a_copy_is_accepted_only_if_no_page_has_changed(cluster, state, start_device):
+    def read_files():
+        return {file: file.read_bytes() for file in state.iterdir() if file.name != "origin"}
+
+    def put_back(files):
+        for file, contents in files.items():
+            with file.open("r+b" if file.exists() else "wb") as same_inode:
+                same_inode.write(contents)
+                same_inode.truncate()
+
+    chance, expected = random.Random(801), bytearray(MIB)
+    start_device(cluster[0], MIB, state=state).kill()
+    for _ in range(12):
+        copy = read_files()
+        device = start_device(cluster[0], MIB, state=state)
+        client, before = device.connect(), bytes(expected)
+        for at in chance.choices(range(0, 2 * PAGE, PAGE), k=chance.randrange(3)):
+            expected[at:at + PAGE] = page = chance.choice([chance.randbytes(PAGE), bytes(PAGE)])
+            client.pwrite(page, at) if any(page) else client.trim(PAGE, at)
+        device.kill()
+        latest = read_files()
+        put_back(copy)
+        try:
+            device = start_device(cluster[0], MIB, state=state)
+        except RuntimeError as refusal:
+            assert "cannot use the volume" in str(refusal)
+            for file in copy.keys() - latest.keys():
+                file.unlink()
+            put_back(latest)
+            device = start_device(cluster[0], MIB, state=state)
+        else:
+            assert expected == before
+        assert_same(device.read(), bytes(expected))
+        device.kill()
 
 
 def test_new_attributes_are_not_taken_for_a_copy(cluster, state, start_device):
