@@ -14,5 +14,6 @@ Each row is checked against its pages' seals first, and its sources are never wr
 **Cost.** One stripe at a time, with 64 rows in flight. The formats stay.
 
 **Tests.** `device/test_repair_in_place` fails without the fix. `RepairInPlace` adds load and kills.
+`CannotBeMended` shows that a slab stays counted as degraded if no right row is left, or its donor refuses or loses the mending. Six of its nine cases fail if the checker ignores a failed mending.
 Two older tests asked that a wrong copy stays degraded in a full pool, which was this bug. They now ask that it is right once the volume counts as whole:
 `ATornSlabWithWrongBytesNeverCountsAsProtection` and `RemembersWhichCopiesAreDamaged`.

@@ -5,6 +5,7 @@
 #include <bit>
 #include <numeric>
 
+#include "base/bits.h"
 #include "volume/donor_link.h"
 #include "volume/slow_copies.h"
 
@@ -195,6 +196,26 @@ void Layout::reserve_for_moves(Stripe& stripe) {
 void Layout::end_reservations() {
   has_reservations_ = false;
   for_each_stripe([](Stripe& stripe) { stripe.only_for_moves = false; });
+}
+
+// A slab that is gone may turn up after a revival, and would lack the new rows.
+void Layout::set_merger(Merger merger) {
+  merger_ = merger;
+  if (Stripe* const target = merger.target) {
+    for (const unsigned i : SetBits(target->members_gone_for_good())) {
+      target->member(i).damaged = target->member(i).may_be_stale = true;
+    }
+    target->record_damage();
+  }
+}
+
+Stripe* Layout::merge_target_for(const Stripe& source) const {
+  Stripe* const target = &source == merger_.source ? merger_.target : nullptr;
+  return target != nullptr && context_.is_pool_full && target != frozen_ &&
+                 target->free_pages() > 0 && target->can_take_in(source) &&
+                 target->members_written_off() == target->members_gone_for_good()
+             ? target
+             : nullptr;
 }
 
 uint64_t Layout::leased_bytes_to_replace(Grade floor) const {
@@ -400,7 +421,8 @@ void Layout::note_disks(Stripe& stripe) {
 void Layout::free(Stripe& stripe) {
   CHECK(stripe.is_empty() && &stripe != source_);
   set_offer(stripe, 0);
-  for (Stripe** special : {&current_, &newest_, &pledge_, &frozen_}) {
+  for (Stripe** special :
+       {&current_, &newest_, &pledge_, &frozen_, &merger_.source, &merger_.target}) {
     *special = *special == &stripe ? nullptr : *special;
   }
   context_.state.remove_stripe(stripe.index());  // Before its slabs go.

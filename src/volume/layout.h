@@ -58,6 +58,15 @@ class Layout {
   // Page-outs leave room for this stripe's pages, while it is degraded but has a spare.
   void set_pledge(Stripe* stripe) { pledge_ = stripe; }
   Stripe* pledge() const { return pledge_; }
+  // While the pool is full, the source's pages may go to what is left of the target, so that the
+  // source's slabs come free. See VacancySearch::for_merging().
+  struct Merger {
+    Stripe* source = nullptr;
+    Stripe* target = nullptr;
+  };
+  void set_merger(Merger merger);
+  // Null unless there is one, and it has room now.
+  Stripe* merge_target_for(const Stripe& source) const;
   // Of the stripes that are degraded, or on a donor that drains, or last resorts below `floor`.
   uint64_t leased_bytes_to_replace(Grade floor) const;
   // It takes fewer if the rest are the last of the room, but at least one.
@@ -140,6 +149,7 @@ class Layout {
   Stripe* newest_ = nullptr;
   Stripe* frozen_ = nullptr;
   Stripe* pledge_ = nullptr;
+  Merger merger_;
   Stripe* source_ = nullptr;
   bool source_takes_writes_ = false;
   bool has_reservations_ = false;

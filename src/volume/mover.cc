@@ -118,8 +118,10 @@ std::optional<Mover::Job> Mover::choose(Instant now) {
   const bool compact = should_compact(now);
   const auto rank = [this](const Job& job) {
     const bool begun = job_ && job_->stripe == job.stripe;
-    // Among repairs the most endangered comes first. Otherwise, what was begun is finished.
+    // Among repairs the one that makes room comes first, and then the most endangered. Otherwise,
+    // what was begun is finished.
     return std::tuple(!job.stripe->awaits_stalled_disk(), job.reason,
+                      layout_.merge_target_for(*job.stripe) != nullptr,
                       job.reason < Reason::kRepair && begun, job.priority,
                       job.stripe == layout_.pledge(), begun);
   };
@@ -265,9 +267,7 @@ void Mover::work(Instant now) {
     if (idle <= (job.reason == Reason::kRescue ? 0 : kMovesKeptForRescues)) {
       return;
     }
-    const uint64_t room =
-        std::min({layout_.room(job.floor), layout_.room_for_moves_from(*job.stripe),
-                  job.reason == Reason::kSlowDonor ? layout_.quick_room() : UINT64_MAX});
+    const uint64_t room = room_for(job);
     if (room <= pages_being_read_) {
       wait_for_room();
       return;
@@ -284,6 +284,13 @@ void Mover::work(Instant now) {
   if (moves_in_flight_ == 0 || (paced && job.has_deadline() && !has_pages_left())) {
     end_pass(now);
   }
+}
+
+uint64_t Mover::room_for(const Job& job) const {
+  const Stripe* const partner = layout_.merge_target_for(*job.stripe);
+  return (partner != nullptr ? partner->free_pages() : 0) +
+         std::min({layout_.room(job.floor), layout_.room_for_moves_from(*job.stripe),
+                   job.reason == Reason::kSlowDonor ? layout_.quick_room() : UINT64_MAX});
 }
 
 // Without its primary donor a volume reads from several donors, which all fall asleep between

@@ -88,6 +88,7 @@ class Mover {
   bool should_compact(Instant now);
   void begin(std::optional<Job> job);
   void work(Instant now);
+  uint64_t room_for(const Job& job) const;
   uint64_t paced_rate(Instant now) const;
   Window paced_window(Instant now, uint64_t rate) const;
   bool has_pages_left() const;

@@ -154,11 +154,17 @@ void PageOuts::dispatch() {
 Stripe* PageOuts::pick_for(const Batch& batch) {
   if (batch.is_move) {
     Stripe* const target = layout_.pick(batch.floor);
-    const auto entry = layout_.pages().find(batch.pages[*SetBits(batch.unsent)].number);
+    const Page& page = batch.pages[*SetBits(batch.unsent)];
+    const auto entry = layout_.pages().find(page.number);
     const bool may_go =
         target == nullptr || batch.is_packing || !entry ||
         layout_.room_for_moves_from(layout_.find(entry->place).stripe) >= target->shape().data;
-    return may_go ? target : nullptr;
+    if (may_go && target != nullptr) {
+      return target;
+    }
+    return layout_.pages().is_current(page.number, page.replaces)
+               ? layout_.merge_target_for(layout_.find(entry->place).stripe)
+               : nullptr;
   }
   const bool is_urgent = context_.hurry.sends_to_disk(context_.now());
   Stripe* const stripe = is_urgent ? urgent_.pick() : nullptr;
@@ -193,7 +199,7 @@ void PageOuts::start_attempt(Batch& batch, Stripe& stripe) {
   Attempt& attempt = attempts_.emplace_back(
       Attempt{&batch, pages, stripe, std::move(rows), context_.now(), patience_for(batch)});
   lay_out(attempt);
-  for (unsigned member = 0; member < stripe.shape().width(); ++member) {
+  for (const unsigned member : SetBits(low_bits(stripe.shape().width()) & ~attempt.skipped)) {
     send(attempt, member);
   }
   context_.wake_by(attempt.sent_at + attempt.patience);
@@ -363,7 +369,7 @@ void PageOuts::end(Attempt& attempt) {
   const auto is_lost = [](Member& one) {
     return one.is_gone() || one.may_be_stale || one.reach() == Reach::kSilent;
   };
-  if (attempt.failed || attempt.stripe.members_where(is_lost) != 0) {
+  if (attempt.failed || (attempt.stripe.members_where(is_lost) & ~attempt.skipped) != 0) {
     reroute(attempt);
   } else if (batch != nullptr) {
     const bool is_still_congested = !batch->is_move && !attempt.stripe.slow &&

@@ -97,6 +97,7 @@ class PageOuts {
     std::vector<uint32_t> rows;
     Instant sent_at;
     Duration patience;
+    MemberMask skipped = stripe.members_written_off();  // None, but in the target of a merger.
     MemberMask unanswered = 0;
     Duration quickest_answer = Duration::max();
     bool failed = false;

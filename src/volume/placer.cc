@@ -303,6 +303,7 @@ void Placer::do_without_a_stripe(Grade floor) {
   if (!replacer_.is_busy()) {
     vacancies = stuck_ ? search.for_repair() : std::nullopt;
     vacancies = vacancies ? vacancies : search.for_recoding();
+    layout_.set_merger(stuck_ && !vacancies ? search.for_merging() : Layout::Merger());
   }
   if (vacancies) {
     if (!lease_from(vacancies->donors, floor)) {

@@ -21,6 +21,10 @@ bool could_be_lost_at_once(const Stripe& stripe, const auto& fail_together) {
   }) != 0;
 }
 
+bool takes_writes(const Member& member) {
+  return member.standing == Standing::kLent && !member.damaged && member.reach() < Reach::kStalled;
+}
+
 }  // namespace
 
 Stripe::Stripe(StripeRecord record, Members members)
@@ -95,10 +99,15 @@ unsigned Stripe::best_to_read(MemberMask among) const {
 }
 
 bool Stripe::is_sound() const {
-  return !exposed && std::ranges::all_of(members_, [](const auto& member) {
-    return member->standing == Standing::kLent && !member->damaged &&
-           member->reach() < Reach::kStalled;
-  });
+  return !exposed && members_where(std::not_fn(takes_writes)) == 0;
+}
+
+bool Stripe::can_take_in(const Stripe& other) const {
+  const MemberMask gone = members_gone_for_good();
+  return &other != this && gone != 0 && members_where(std::not_fn(takes_writes)) == gone &&
+         std::popcount(gone) <= std::popcount(other.members_gone_for_good()) && margin() >= 0 &&
+         !exposed && shape_ == other.shape_ && grade_ >= other.grade_ &&
+         other.grade_ > Grade::kPartlyLocal;
 }
 
 bool Stripe::has_slow_donor() const {

@@ -67,6 +67,14 @@ class Stripe {
   MemberMask members_left() const {
     return members_where([](const Member& one) { return !one.is_lost(); });
   }
+  // Those that their donors no longer have, or that have been released.
+  MemberMask members_gone_for_good() const {
+    return members_where([](const Member& one) { return one.standing == Standing::kGone; });
+  }
+  // And of those, the ones that would not be believed if they turned up.
+  MemberMask members_written_off() const {
+    return members_gone_for_good() & members_where(std::mem_fn(&Member::may_be_stale));
+  }
   // The members that hold a column's pages as they are, without decoding.
   MemberMask holders_of(uint32_t column) const;
   // Of a coded stripe: the members that hold a live page as it is.
@@ -78,6 +86,9 @@ class Stripe {
   void record_damage();
 
   bool is_sound() const;  // Every member would take a write now.
+  // Both have members that are gone for good, and the other's pages would be no less safe on the
+  // rest of this one's. A copy that is merely out of reach counts: it may yet be needed.
+  bool can_take_in(const Stripe& other) const;
   bool has_slow_donor() const;
   bool awaits_stalled_disk() const;  // A donor's, without which it cannot be read.
   bool awaits_crawling_disk() const;

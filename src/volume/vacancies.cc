@@ -8,6 +8,9 @@
 namespace spillway {
 namespace {
 
+// The emptiest. Each pair is looked at, five times a second.
+constexpr size_t kMostCandidatesForMerging = 128;
+
 bool can_stand_in(const DonorLink& donor, unsigned vacancy,
                   const std::vector<const DonorLink*>& holders, Protection shape) {
   const Site& site = donor.site();
@@ -23,6 +26,16 @@ bool can_stand_in(const DonorLink& donor, unsigned vacancy,
 
 bool is_away(const Member& member) {
   return member.link() != nullptr && (member.is_gone() || member.reach() >= Reach::kSilent);
+}
+
+bool has_a_donor_to_offer(const Stripe& source, const Stripe& target) {
+  const auto is_new = [&](const Member& one) {
+    const auto is_there = [&](const Member& other) {
+      return !other.is_gone() && other.link() == one.link();
+    };
+    return !one.is_gone() && target.members_where(is_there) == 0;
+  };
+  return source.members_where(is_new) != 0;
 }
 
 }  // namespace
@@ -65,6 +78,27 @@ std::optional<Vacancies> VacancySearch::for_recoding() const {
     }
   });
   return found;
+}
+
+Layout::Merger VacancySearch::for_merging() const {
+  std::vector<Stripe*> bereft;
+  layout_.for_each_stripe([&](Stripe& stripe) {
+    if (stripe.members_gone_for_good() != 0 && stripe.is_enough(stripe.members_left()) &&
+        stripe.live_pages() > 0 && stripe.unreadable_pages() == 0) {
+      bereft.push_back(&stripe);
+    }
+  });
+  std::ranges::stable_sort(bereft, {}, &Stripe::live_pages);
+  bereft.resize(std::min(bereft.size(), kMostCandidatesForMerging));
+  for (Stripe* source : bereft) {
+    for (Stripe* target : bereft) {
+      if (source->live_pages() <= target->free_pages() && target->can_take_in(*source) &&
+          has_a_donor_to_offer(*source, *target)) {
+        return {source, target};
+      }
+    }
+  }
+  return {};
 }
 
 MemberMask VacancySearch::copies_on_full_donors(const Stripe& stripe) const {

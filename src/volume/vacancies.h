@@ -27,6 +27,9 @@ class VacancySearch {
   std::optional<Vacancies> for_repair() const;
   // A copy on a full donor, which a coded stripe would need a slab of. See Recoding.
   std::optional<Vacancies> for_recoding() const;
+  // For when no donor has a slab for a repair: two stripes whose pages fit in one, and of which the
+  // source has a slab on a donor that the target could do with. Both are null if there are none.
+  Layout::Merger for_merging() const;
 
  private:
   std::optional<Vacancies> match(Stripe& stripe, MemberMask members,

@@ -1,12 +1,14 @@
 """The pool has no room for another stripe, and the borrower has no local disk."""
 
+import contextlib
+import os
 import shutil
 import subprocess
 
 import pytest
 
 from harness import MIB, PAGE, wait_until
-from harness.checks import assert_same
+from harness.checks import KnownFailure, assert_same, known_failure_if
 
 
 @pytest.fixture(params=[("2", 1, 1), ("4+2", 4, 2)], ids=["2", "4+2"])
@@ -57,3 +59,26 @@ def test_so_does_another_in_place_of_one_that_stays_away(full):
     for donor in others[:spare]:
         donor.restart()
     assert_same(start().read(), data)
+
+
+@pytest.mark.parametrize("victim_is", ["back and empty", pytest.param("dead", marks=pytest.mark.xfail(
+    raises=KnownFailure, reason="bug 1150: a merger would give up copies that may return"))])
+def test_two_sparse_stripes_make_room_for_each_others_repair(start_cluster, start_device, victim_is):
+    home, victim, first, second = start_cluster(hosts=4, lend=0, slab="1M", disk_limit=0).hosts
+    victim.lend("2M")
+    first.lend("1M")
+    device = start_device(home, 2 * MIB)
+    data = os.urandom(MIB + MIB // 4)
+    device.write(data[:MIB])
+    second.lend("1M")
+    client = device.connect()
+    client.pwrite(data[MIB:], MIB)
+    client.trim(3 * MIB // 4, 0)
+    victim.restart() if victim_is == "back and empty" else victim.kill()
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: is_whole(device), "it is repaired")
+    known_failure_if(not is_whole(device) and victim_is == "dead")
+    assert is_whole(device)
+    client.pwrite(data[:PAGE], 0)
+    first.restart()
+    assert_same(client.pread(MIB // 2, 3 * MIB // 4), data[-MIB // 2:])

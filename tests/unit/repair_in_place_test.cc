@@ -55,4 +55,40 @@ TEST_P(RepairInPlace, LosesNothingUnderLoadOrAtAKill) {
   EXPECT_EQ(volume.lost_pages() + volume.stats().pages_damaged, 0);
 }
 
+enum class Obstacle { kNoRightRow, kWritesFail, kWritesAreLost };
+
+class CannotBeMended : public testing::TestWithParam<std::tuple<const char*, Obstacle>> {};
+INSTANTIATE_TEST_SUITE_P(FullPools, CannotBeMended,
+                         testing::Combine(testing::Values("2", "3", "4+2"),
+                                          testing::Values(Obstacle::kNoRightRow,
+                                                          Obstacle::kWritesFail,
+                                                          Obstacle::kWritesAreLost)));
+
+TEST_P(CannotBeMended, StaysCountedAsDegraded) {
+  const auto [protection, obstacle] = GetParam();
+  const Protection shape = *Protection::parse(protection);
+  TestCluster cluster({.donors = shape.width(), .racks = shape.width(), .slabs_each = 1});
+  HeapStateStore state;
+  CheckedVolume volume(cluster, cluster.volume_options(protection), &state);
+  volume.machine().disk().limit = 0;
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, (kTestSlabPages - 1) * shape.data)));
+  for (size_t i = 0; i <= (obstacle == Obstacle::kNoRightRow ? shape.spare : 0); ++i) {
+    cluster.stop(i);
+    cluster.machine(i).disk().left.front().contents[i] ^= std::byte{1};
+    cluster.start(i);
+  }
+  sim::Machine& victim = cluster.machine(0);
+  victim.disk().writes_fail = obstacle == Obstacle::kWritesFail;
+  ASSERT_TRUE(cluster.world().run_until([&] { return volume.stats().degraded_bytes != 0; }, 1s));
+  const auto counts_as_whole = [&] {
+    if (obstacle == Obstacle::kWritesAreLost && !victim.memory().slabs().empty()) {
+      std::fill_n(victim.memory().slabs().front().begin(), kTestPageSize, std::byte{0});
+    }
+    return volume.stats().degraded_bytes != volume.stored_bytes();
+  };
+  EXPECT_FALSE(cluster.world().run_until(counts_as_whole, 1min));
+  volume.revive();
+  EXPECT_FALSE(cluster.world().run_until(counts_as_whole, 1min));
+}
+
 }  // namespace spillway::repair_in_place_test
