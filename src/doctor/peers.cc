@@ -57,13 +57,26 @@ Findings list_troubles(const std::vector<Probe>& probes, const Terms& terms) {
   return findings;
 }
 
-Finding judge_protection(const std::vector<Probe>& donors, const Protection& protection) {
+// How many members of a stripe can be placed so that it survives the loss of any zone. A donor that
+// names none is a zone by itself.
+size_t places_in(const std::map<std::string, size_t>& hosts_by_zone, const Protection& protection) {
+  size_t places = 0;
+  for (const auto& [zone, hosts] : hosts_by_zone) {
+    places += zone.empty() ? hosts : std::min<size_t>(hosts, protection.spare);
+  }
+  return places;
+}
+
+Finding judge_protection(const std::vector<Probe>& donors, const Terms& terms) {
+  const Protection& protection = terms.protection;
   std::set<std::string> hosts;
   std::set<std::string> racks;
+  std::map<std::string, size_t> hosts_by_zone;
   uint64_t room = 0;
   for (const Probe& donor : donors) {
     if (donor.load.room >= donor.load.slab_size && hosts.insert(donor.site.host).second) {
       racks.insert(donor.site.rack);
+      ++hosts_by_zone[donor.site.zone];
       room += donor.load.room;
     }
   }
@@ -83,6 +96,16 @@ Finding judge_protection(const std::vector<Probe>& donors, const Protection& pro
   if (racks.size() < racks_needed) {
     return warning(lacks(racks_needed, "racks"),
                    "check each host's `rack`; as it is, losing one rack may lose pages");
+  }
+  if (terms.system.site.zone.empty() && !hosts_by_zone.rbegin()->first.empty()) {
+    return warning(fmt::format("{}; they name their zones, but this host does not", supply),
+                   "set `zone` here too; as it is, losing one zone may lose pages");
+  }
+  if (places_in(hosts_by_zone, protection) < protection.width()) {
+    return warning(fmt::format("{}, but protection {} needs more of them in other zones", supply,
+                               protection.to_string()),
+                   "check each host's `zone`; as it is, pages go to local disk, or losing one zone "
+                   "may lose them");
   }
   return good(fmt::format("{}, enough for protection {}", supply, protection.to_string()));
 }
@@ -122,7 +145,7 @@ Findings check_peers(const Terms& terms) {
                               others == 0 ? "name the other hosts in the configuration" : ""));
   } else {
     findings.push_back(summarise(*probes, others));
-    findings.push_back(judge_protection(*probes, terms.protection));
+    findings.push_back(judge_protection(*probes, terms));
   }
   return findings;
 }
