@@ -6,11 +6,12 @@ Status: partly fixed. Found by: an independent check of [the new default](defaul
 
 **Cause.** A `modelled` host changed no other cgroup. That was documented for those who chose the swap engine, but now nobody has to choose it.
 
-**Fix.** On cgroup v2, a modelled host that names no engine closes swap to all others, as a real one does.
+**Fix.** A modelled host that names no engine closes swap to all others, as a real one does: on cgroup v2, and on v1 if systemd has booted the machine.
 
-**What is left.** Cgroup v1. The fence there writes the whole machine's `vm.swappiness` and every cgroup, which a trial or a test in a container must not do.
-Turning swap off after the last job would shorten the exposure. That was not tried, since it races the next job's admission.
+**What is left.** Cgroup v1 without systemd. The fence there writes `vm.swappiness` and every cgroup in sight. A sandbox may show other tenants' cgroups, and a trial or a test must not change those.
+The kernel has no other switch on v1, and nothing but systemd's mark tells such a sandbox from a small machine. Refusing those jobs would stop `make demo` in every such sandbox.
+Turning swap off after the last job would only shorten the exposure, and races the next job's admission.
 
-**Cost.** [Bug 993](bug-993-trial-took-the-hosts-swap.md).
+**Cost.** [Bug 993](bug-993-trial-took-the-hosts-swap.md): on a machine with swap of its own, a trial must name its engine.
 
-**Test.** `swap/test_default_engine.py::test_a_trial_cluster_pages_no_bystander`. Its case for v1 is expected to fail.
+**Tests.** `package/test_trial_on_v1.py`, and `swap/test_default_engine.py::test_a_trial_cluster_pages_no_bystander`, whose case for v1 without systemd is expected to fail.

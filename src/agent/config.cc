@@ -9,6 +9,7 @@
 #include "adviser/fence.h"
 #include "agent/settings_reader.h"
 #include "block/kernel_device.h"
+#include "os/service_manager.h"
 
 namespace spillway {
 namespace {
@@ -41,22 +42,42 @@ std::string own_host_name() {
   return name.data();
 }
 
+std::istringstream without_byte_order_mark(const std::string& text) {
+  constexpr std::string_view kMark = "\xEF\xBB\xBF";
+  return std::istringstream(text.substr(text.starts_with(kMark) ? kMark.size() : 0));
+}
+
+std::vector<std::string> words_outside_comments(const std::string& text) {
+  std::vector<std::string> found;
+  std::istringstream words = without_byte_order_mark(text);
+  for (std::string word; words >> word;) {
+    if (word.starts_with('#')) {
+      std::getline(words, word);
+    } else {
+      found.push_back(word);
+    }
+  }
+  return found;
+}
+
+// Serf's key may begin with #, so that begins a comment only if the file has another word.
+Result<std::string> read_serf_key(const Path& path) {
+  TRY_ASSIGN(const std::string text, read_file(path));
+  if (const std::vector<std::string> words = words_outside_comments(text); !words.empty()) {
+    return words.front();
+  }
+  if (std::string key; without_byte_order_mark(text) >> key) {
+    return key;
+  }
+  return failure("the file is empty");
+}
+
 Result<ClusterSecrets> read_secrets(const Path& path) {
   TRY_ASSIGN(const std::string text, read_file(path));
   if (struct stat file{}; ::stat(path.c_str(), &file) == 0 && (file.st_mode & S_IRWXO) != 0) {
     return failure("every user may open {0}; run `chmod 600 {0}`", path.string());
   }
-  ClusterSecrets secrets;
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  std::istringstream words(
-      text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0));
-  for (std::string word; words >> word;) {
-    if (word.starts_with('#')) {
-      std::getline(words, word);
-    } else {
-      secrets.push_back(word);
-    }
-  }
+  ClusterSecrets secrets = words_outside_comments(text);
   const auto is_fit = [](const std::string& secret) {
     return secret.size() >= kMinSecretLength &&
            std::ranges::all_of(secret, [](char letter) { return letter > ' ' && letter <= '~'; });
@@ -106,9 +127,10 @@ void read_serf(SettingsReader& in, AgentConfig& config) {
   Path key_file;
   in.path("serf_auth_file", key_file);
   if (!key_file.empty()) {
-    const Result<std::string> text = read_file(key_file);
-    if (!text || !(std::istringstream(*text) >> serf.access.auth_key)) {
-      in.reject("serf_auth_file", text ? "the file is empty" : text.error().message);
+    if (const Result<std::string> key = read_serf_key(key_file)) {
+      serf.access.auth_key = *key;
+    } else {
+      in.reject("serf_auth_file", key.error().message);
     }
   }
   if (in.has("serf")) {
@@ -232,7 +254,9 @@ void read_swap(SettingsReader& in, AgentConfig& config) {
   }
   in.flag("page_whole_host", swap.page_whole_host);
   in.flag("modelled", swap.modelled);
-  swap.is_fenced_though_modelled = !config.names_engine && adviser::host_has_cgroup_v2();
+  // Version 1's fence writes every cgroup in sight, and in a sandbox those may be other tenants'.
+  swap.is_fenced_though_modelled =
+      !config.names_engine && (adviser::host_has_cgroup_v2() || was_booted_by_systemd());
 }
 
 void read_attach_scope(SettingsReader& in, AttachScope& scope) {

@@ -30,4 +30,8 @@ void notify_ready() {
            offsetof(sockaddr_un, sun_path) + path.size());
 }
 
+bool was_booted_by_systemd() {
+  return ::access("/run/systemd/system", F_OK) == 0;
+}
+
 }  // namespace spillway

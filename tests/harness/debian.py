@@ -52,7 +52,7 @@ def make_upgrade(deb, target):
         run("dpkg-deb", "--build", tree, target)
 
 
-def run_in_debian(packages, furnish, command, seconds, memory, kernel="6.12"):
+def run_in_debian(packages, furnish, command, seconds, memory, kernel="6.12", kernel_options=""):
     """Boots a system with these packages, and returns the exit status of the shell command.
 
     `furnish` is first called with the path of its root file system.
@@ -70,4 +70,4 @@ def run_in_debian(packages, furnish, command, seconds, memory, kernel="6.12"):
         (units / "multi-user.target.wants/checks.service").symlink_to("../checks.service")
         (units / "serial-getty@ttyS0.service").symlink_to("/dev/null")
         run("mke2fs", "-q", "-t", "ext4", "-O", "^has_journal", "-d", root, disk, "16G")
-        return boot(chosen.image, disk, "/init", seconds, memory, initrd=make_initrd(chosen, Path(folder)))
+        return boot(chosen.image, disk, "/init", seconds, memory, kernel_options, initrd=make_initrd(chosen, Path(folder)))

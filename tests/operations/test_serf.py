@@ -151,3 +151,17 @@ def test_cluster_up_says_that_serf_is_missing(tmp_path):
     command = [SPILLWAY, "cluster", "up", "--dir", tmp_path, "--hosts=2", "--racks=2", "--lend=0"]
     result = subprocess.run([*command, "--serf"], env={"PATH": tmp_path}, capture_output=True)
     assert result.returncode == 1 and b"run serf (is it installed?)" in result.stderr
+
+
+@pytest.mark.parametrize("key, text", [("sesame", "\ufeffsesame\r\n"), ("sesame", "# For Serf.\r\nsesame # Ours.\n"),
+                                       ("#sesame", "#sesame\n")])
+def test_the_key_file_may_come_from_any_editor(cleanup, start_cluster, key, text):
+    """Bug 1182."""
+    host = add_host(start_cluster(hosts=1, serf=True), rack=1)
+    serf = cleanup.enter_context(Serf(host))
+    serf.configure(rpc_auth=key)
+    serf.start()
+    (host.directory / "key").write_bytes(text.encode())
+    host.configure(serf_auth_file="key")
+    host.restart()
+    wait_for_peers([host], 2)

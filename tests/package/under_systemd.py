@@ -26,13 +26,13 @@ def _furnish(root, script):
     (root / "root/scene.sh").write_text(script)
 
 
-def run_scene(script, command, kernel="6.12"):
+def run_scene(script, command, kernel="6.12", **options):
     text = "".join((HERE / name).read_text() for name in ("under_systemd.sh", script)) + command
     return run_in_debian(["jq"], lambda root: _furnish(root, text), "bash /root/scene.sh", seconds=270, memory="2G",
-                         kernel=kernel)
+                         kernel=kernel, **options)
 
 
-def check_scene(script, command, kernel="6.12"):
-    status = run_scene(script, command, kernel)
+def check_scene(script, command, kernel="6.12", **options):
+    status = run_scene(script, command, kernel, **options)
     known_failure_if(status == BUG_SHOWS)
     assert status == 0

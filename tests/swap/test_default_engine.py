@@ -27,7 +27,7 @@ def test_pages_leave_though_the_hosts_swappiness_is_zero():
 
 
 @pytest.mark.parametrize("kernel, transport", [("6.12", "ublk"), pytest.param("6.1", "nbd", marks=pytest.mark.xfail(
-    raises=KnownFailure, reason="bug 991: on cgroup v1, a modelled host leaves swap open to all"))])
+    raises=KnownFailure, reason="bug 991: on cgroup v1 without systemd, a modelled host leaves swap open to all"))])
 def test_a_trial_cluster_pages_no_bystander(kernel, transport):
     status = run_checks("real_host.sh", """
         spillway run --agent /var/tmp/cluster/host0/agent.sock --memory 16M -- true
