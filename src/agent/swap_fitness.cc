@@ -19,8 +19,15 @@ Status SwapFitness::take_privileges() {
 
 Status SwapFitness::check_quickly() const {
   TRY(privileges_);
-  if (!config_.names_engine && config_.swap.is_fenced() && !swap::folder::is_created() &&
-      swap::count_areas() != 0) {
+  return check_hosts_own_swap();
+}
+
+Status SwapFitness::check_hosts_own_swap() const {
+  if (config_.names_engine || !config_.swap.is_fenced()) {
+    return {};
+  }
+  const uint32_t ours = swap::folder::read_settings().value_or(swap::Settings{.areas = 0}).areas;
+  if (swap::count_areas() > ours) {
     return failure(
         "this host has swap of its own, which all but the paged containers would lose the use of; "
         R"(to accept that, set `engine = "swap"` in the agent's settings)");

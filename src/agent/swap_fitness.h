@@ -18,6 +18,9 @@ class SwapFitness {
   Status check() const;
   // The same but for the kubelet, which takes a search of all processes.
   Status check_quickly() const;
+  // The part of that which also holds while swap is on, since the host can be given swap at any
+  // time.
+  Status check_hosts_own_swap() const;
 
  private:
   const AgentConfig& config_;

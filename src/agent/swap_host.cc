@@ -52,6 +52,9 @@ SwapHost::SwapHost(EventLoop& loop, swap::Settings settings, const SwapFitness& 
 }
 
 void SwapHost::need_swap(Done done) {
+  if (const Status fit = is_ours() ? fitness_.check_hosts_own_swap() : Status(); !fit) {
+    return done(fit);
+  }
   if (turning_on_.pid == 0 && is_ours() && swap::folder::has_server() && all_areas_are_on()) {
     return done({});
   }
@@ -70,7 +73,7 @@ void SwapHost::turn_on(Done done) {
 }
 
 void SwapHost::turn_off_if_unused() {
-  next_turning_off_ = loop_.now() + kUseCheckInterval;
+  next_use_check_ = loop_.now() + kUseCheckInterval;
   const auto is_running = [](const adviser::Record& container) {
     const Result<Cgroup> cgroup = Cgroup::open(container.cgroup);
     return cgroup && !cgroup->is_empty();
@@ -122,8 +125,8 @@ bool SwapHost::needs_recovery() const {
 
 void SwapHost::check_server() {
   keep_descriptors();
-  if (next_turning_off_ <= loop_.now() && turning_on_.pid == 0 && turning_off_.pid == 0 &&
-      is_ours()) {
+  if (next_use_check_ <= loop_.now() && turning_on_.pid == 0 && turning_off_.pid == 0 &&
+      is_ours() && (is_unwanted_ || !fitness_.check_hosts_own_swap())) {
     turn_off_if_unused();
   }
   if (turning_on_.pid == 0 &&

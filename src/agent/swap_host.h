@@ -31,7 +31,7 @@ class SwapHost {
   void keep_on_while(std::function<bool()> is_needed) { is_needed_ = std::move(is_needed); }
 
   // Turns it off as soon as no container has it.
-  void turn_off_once_unused() { next_turning_off_ = loop_.now(); }
+  void turn_off_once_unused() { is_unwanted_ = true; }
 
   // As swap::renew_areas().
   void renew(Done done) { run(renewing_, {"renew"}, std::move(done)); }
@@ -75,7 +75,8 @@ class SwapHost {
   std::function<bool()> is_needed_ = [] { return false; };
   Command turning_on_;
   Command turning_off_;
-  Instant next_turning_off_ = Instant::max();
+  bool is_unwanted_ = false;
+  Instant next_use_check_{};
   Command recovering_;
   Command renewing_;
   std::unique_ptr<Timer> server_check_;
