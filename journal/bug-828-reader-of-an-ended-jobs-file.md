@@ -6,7 +6,7 @@ Status: fixed for the jobs of `run`. Found by: an independent check of real prog
 
 **Cause,** inferred. The writer's cgroup has been removed, so the kernel charges each page that comes back to its reader.
 
-**Fix.** `run` leaves its cgroup while that has pages in swap. The adviser goes on holding it to its limit, with no total and no loan, and removes it once
+**Fix.** `run` leaves its cgroup while that has pages in swap. The adviser keeps swap open to it, with [no limit](bug-1185-left-file-cannot-be-locked.md), and removes it once
 the files have gone or come home.
 
 **Cost.** An empty cgroup outlives `run`, so whoever removes the one above must remove that too.

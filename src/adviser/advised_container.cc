@@ -280,8 +280,10 @@ bool AdvisedContainer::end_if_orphaned() {
   }
   if (!cgroup_->signal_all(SIGKILL)) {
     // A file that it has left in swap stays its own, or else whoever read it would be charged.
+    // Under the job's limit, no reader could lock it.
     has_ended_ = true;
     record_.sizes = {};
+    record_.configured = Cgroup::kUnlimited;
     return cgroup_->has_pages_in_swap() || !cgroup_->remove(/*patience=*/0s);
   }
   if (!std::exchange(is_being_killed_, true)) {
@@ -587,7 +589,7 @@ Status AdvisedContainer::let_go() {
                    format_size(needed), format_size(record_.configured));
   }
   if (lowering_.valid()) {
-    return failure("its limit is just being lowered; try again");
+    return Error{kNotYet, "its limit is just being lowered"};
   }
   restore(*cgroup_, record_);
   brake_.release();

@@ -109,6 +109,12 @@ Result<int> run_in(const engine::RunOptions& options, const Cgroup& cgroup) {
   add_reading(record.stats, meter.usage());
   drop_dead_swap_cache(cgroup);
   await_freeing_of_slots(cgroup, meter);
+  if (cgroup.version() == 1 && cgroup.has_pages_in_swap()) {
+    // The adviser does this too, but later, and on version 1 a reader of those pages cannot wait.
+    const auto [file, none] = without_second_limit(cgroup.version());
+    (void)write_file(cgroup.folder() / file, none);
+    (void)cgroup.set_limit(Cgroup::kUnlimited);
+  }
   if (!record.kill_reason.empty()) {
     spdlog::critical("{}", record.kill_reason);
   }

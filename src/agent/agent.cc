@@ -58,7 +58,7 @@ VolumeStats totals_of(VolumeStats counters, const std::vector<BorrowerStatus>& b
 template <typename Answer>
 std::function<void(const Status&)> answer_with(const ControlServer::Reply& reply) {
   return [reply](const Status& done) {
-    reply(done ? Message(Answer{}) : Refusal{done.error().message});
+    reply(done ? Message(Answer{}) : Refusal{done.error().message, done.error().code == kNotYet});
   };
 }
 
@@ -145,6 +145,7 @@ void Agent::start_swap_engine() {
     swap_->turn_off_once_unused();
   } else if (is_wanted_now) {
     awaits_first_swap_ = !config_.attach_scope.roots.empty() && !swap::folder::is_created();
+    is_starting_ = awaits_first_swap_;
     // Each container is told again if this fails.
     swap_->need_swap([this](const Status&) { awaits_first_swap_ = false; });
   }
@@ -155,6 +156,11 @@ void Agent::start_swap_engine() {
     }
   });
   dead_page_watch_.emplace(loop_, *roster_, *swap_containers_, *swap_);
+}
+
+bool Agent::is_starting() {
+  is_starting_ = is_starting_ && (awaits_first_swap_ || swap_containers_->is_admitting());
+  return is_starting_;
 }
 
 Status Agent::start_discovery() {
@@ -358,6 +364,7 @@ void Agent::report(std::function<void(const HostStatus&)> done) {
          .slab_bytes = config_.donor.slab_size,
          .peers = roster_->terms().candidates.size(),
          .peers_stale = membership_->is_stale(),
+         .starting = is_starting(),
          .draining = offer_->is_draining(),
          .swap_lacks_server = swap_->lacks_server(),
          .swap_lacks_standby = swap_->lacks_standby(),

@@ -24,9 +24,9 @@ class Agent {
   // The control socket appears last: once it exists, everything is served.
   static Result<std::unique_ptr<Agent>> start(EventLoop& loop, AgentConfig config);
 
-  // Whether `attach_under` still waits for the first attempt to turn swap on. A container that it
-  // found now could be killed at its limit.
-  bool awaits_first_swap() const { return awaits_first_swap_; }
+  // Whether `attach_under` still waits for the first attempt to turn swap on, and to admit the
+  // containers that it has found meanwhile. Those could still be killed at their limits.
+  bool is_starting();
 
   // Reads the configuration again, for the secrets and the peers; the rest needs a restart. If it
   // has an error, which is also logged, nothing changes.
@@ -69,6 +69,7 @@ class Agent {
   swap::Settings wanted_swap_ = config_.swap;  // As of the last reload.
   RackSource rack_source_ = RackSource::kConfiguration;
   bool awaits_first_swap_ = false;
+  bool is_starting_ = false;
   LocalLoans local_loans_;
   bool is_calling_loans_ = false;
   Fd pid_file_;

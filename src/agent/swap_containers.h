@@ -26,6 +26,7 @@ class SwapContainers {
   void admit(const AttachRequest& request, Done done);
   // Does nothing if the cgroup has been admitted, is about to be, or has just been refused.
   void admit_if_new(const AttachRequest& request);
+  bool is_admitting() const { return !being_admitted_.empty(); }
   void let_go(const Path& cgroup, Done done) { adviser_.let_go(cgroup, std::move(done)); }
 
   std::vector<ContainerStatus> list() const { return adviser_.containers(); }

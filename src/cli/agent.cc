@@ -10,6 +10,7 @@
 #include "os/limits.h"
 #include "os/service_manager.h"
 #include "os/signal_watch.h"
+#include "swap/folder.h"
 
 namespace spillway {
 namespace {
@@ -22,7 +23,8 @@ struct AgentOptions {
   Path environment_file;
 };
 
-// Quoted so that systemd and a shell read the same.
+// Quoted so that systemd and a shell read the same. For both, the last line counts. The others name
+// the sockets of earlier agents, one of which may still have the swap.
 Status write_environment_file(const Path& file, const Path& socket) {
   std::string quoted;
   for (const char character : std::filesystem::absolute(socket).string()) {
@@ -31,7 +33,9 @@ Status write_environment_file(const Path& file, const Path& socket) {
     }
     quoted += character;
   }
-  return replace_file(file, fmt::format("SPILLWAY_AGENT=\"{}\"\n", quoted));
+  const std::string line = fmt::format("SPILLWAY_AGENT=\"{}\"\n", quoted);
+  const std::string earlier = swap::folder::is_created() ? read_file(file).value_or("") : "";
+  return replace_file(file, earlier.ends_with(line) ? earlier : earlier + line);
 }
 
 Result<int> run_agent(const AgentOptions& options) {
@@ -52,7 +56,7 @@ Result<int> run_agent(const AgentOptions& options) {
   const Path socket = config.socket;
   TRY_ASSIGN(const auto agent, Agent::start(*loop, std::move(config)));
   const auto cleanup = start_engine_cleanup(*loop, socket);
-  while (received == 0 && agent->awaits_first_swap()) {
+  while (received == 0 && agent->is_starting()) {
     loop->turn(Duration::max());
   }
   notify_ready();

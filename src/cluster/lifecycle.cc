@@ -47,7 +47,6 @@ class Launch {
     return {};
   }
 
-  // An agent opens its control socket last, once it serves its peers.
   Status start_agents(bool await_peers) {
     const std::string program = std::filesystem::read_symlink("/proc/self/exe");
     for (const HostFiles& host : hosts_) {
@@ -55,9 +54,7 @@ class Launch {
       TRY(start({program, "agent", "--config", host.config()}, host.log()));
     }
     for (const HostFiles& host : hosts_) {
-      TRY(await(host.log(), [&] {
-        return ::access(host.socket().c_str(), F_OK) == 0 && (!await_peers || knows_all(host));
-      }));
+      TRY(await(host.log(), [&] { return has_started(host, await_peers); }));
     }
     return {};
   }
@@ -97,9 +94,9 @@ class Launch {
     return serf && serf->members().value_or({}).size() == hosts_.size();
   }
 
-  bool knows_all(const HostFiles& host) const {
+  bool has_started(const HostFiles& host, bool await_peers) const {
     const auto status = ask_agent<HostStatus>(host.socket(), StatusRequest{});
-    return status && status->peers == hosts_.size();
+    return status && !status->starting && (!await_peers || status->peers == hosts_.size());
   }
 
   const std::vector<HostFiles>& hosts_;

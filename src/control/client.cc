@@ -35,7 +35,7 @@ Result<Message> AgentClient::exchange(const Message& request) {
   TRY_ASSIGN(const std::string reply, receive_line());
   TRY_ASSIGN(Message answer, decode_message(reply));
   if (const auto* refusal = std::get_if<Refusal>(&answer)) {
-    return failure("the agent refused: {}", refusal->error);
+    return Error{refusal->is_temporary ? kNotYet : 0, "the agent refused: " + refusal->error};
   }
   return answer;
 }

@@ -66,14 +66,17 @@ Result<Answer> ask_agent(const Path& socket, const Message& request) {
 }
 
 // The same, but a restart of the agent is waited for, and so is an agent that is still at work on
-// the request, as when it has to turn swap on. The request may then arrive more than once.
+// the request, as when it has to turn swap on, or cannot grant it yet. The request may then arrive
+// more than once.
 template <typename Answer>
 Result<Answer> ask_restarting_agent(const Path& socket, const Message& request) {
   constexpr int kMostRounds = 5;
-  for (int round = 1;; ++round) {
+  for (int round = 0;;) {
     Result<Answer> answer = despite_restart([&] { return ask_agent<Answer>(socket, request); });
-    if (answer || answer.error().code != kAgentSilent || round == kMostRounds ||
-        !agent_answers(socket)) {
+    if (!answer && answer.error().code == kNotYet) {
+      std::this_thread::sleep_for(kReconnectInterval);
+    } else if (answer || answer.error().code != kAgentSilent || ++round == kMostRounds ||
+               !agent_answers(socket)) {
       return answer;
     }
   }

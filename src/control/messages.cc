@@ -24,6 +24,7 @@ void describe(Empty auto& /*message*/, auto&& /*field*/) {}
 
 void describe(Refusal& refusal, auto&& field) {
   field("error", refusal.error);
+  field("is_temporary", refusal.is_temporary);
 }
 
 void describe(LendRequest& request, auto&& field) {
@@ -157,6 +158,7 @@ void describe(HostStatus& status, auto&& field) {
   field("slab_bytes", status.slab_bytes);
   field("peers", status.peers);
   field("peers_stale", status.peers_stale);
+  field("starting", status.starting);
   field("draining", status.draining);
   field("swap_lacks_server", status.swap_lacks_server);
   field("swap_lacks_standby", status.swap_lacks_standby);

@@ -24,8 +24,12 @@ constexpr const char* kDefaultAgentSocket = "/run/spillway/agent.sock";
 
 // A command sends one request and gets one answer, which may always be a Refusal.
 
+// The code of an error whose cause passes by itself.
+constexpr int kNotYet = EINPROGRESS;
+
 struct Refusal {
   std::string error;
+  bool is_temporary = false;  // Its code was kNotYet.
 };
 
 struct StatusRequest {};  // Answered by HostStatus, as are the next three.
@@ -116,6 +120,7 @@ struct HostStatus {
   uint64_t slab_bytes = 0;
   uint64_t peers = 0;
   bool peers_stale = false;  // Serf or DNS does not answer.
+  bool starting = false;     // The containers that `attach_under` has found have no swap yet.
   bool draining = false;
   bool swap_lacks_server = false;  // Both are false unless this host has the swap.
   bool swap_lacks_standby = false;

@@ -22,11 +22,11 @@ def fixed(number, kernel, check, settings=""):
 
 
 @pytest.mark.parametrize("kernel, check, settings", [
+    fixed(369, "6.12", "first_container_is_paged_once_the_agent_answers", None),
     fixed(1063, "6.12", "pinning_more_than_the_limit_ends_in_a_kill"),
     fixed(1065, "6.12", "loan_is_called_when_the_agent_stops", 'lend_locally = "128M"\nloan_return_rate = "200M"'),
     bug(440, "6.1", "call_waits_without_an_agent"),
     bug(367, "6.12", "attach_leaves_no_file_in_swap"),
-    bug(369, "6.12", "first_container_is_paged_once_the_agent_answers", None),
     bug(370, "6.12", "holds_the_limit_through_one_large_fallocate"),
     bug(443, "6.1", "deep_polling_ring_ends"),
     bug(839, "6.12", "large_fallocates_keep_the_limit"),

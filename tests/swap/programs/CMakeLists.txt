@@ -37,3 +37,6 @@ target_link_libraries(host_habits PRIVATE program_kit)
 
 add_executable(allocated_files allocated_files.cc)
 target_link_libraries(allocated_files PRIVATE program_kit)
+
+add_executable(lock_file lock_file.cc)
+target_link_libraries(lock_file PRIVATE program_kit)
