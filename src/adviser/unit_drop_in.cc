@@ -5,6 +5,7 @@
 #include <map>
 
 #include "adviser/record.h"
+#include "container/cgroups/hierarchy.h"
 
 namespace spillway::adviser {
 namespace {
@@ -17,7 +18,7 @@ constexpr std::string_view kDropInHeading = "# While Spillway pages ";
 std::string_view section_for(const Path& cgroup) {
   static const std::map<Path, std::string_view> kSections{
       {".service", "Service"}, {".scope", "Scope"}, {".slice", "Slice"}};
-  const Path above = cgroup.parent_path().lexically_relative("/sys/fs/cgroup");
+  const Path above = cgroup.parent_path().lexically_relative(root_of_cgroups("memory"));
   const bool is_in_slices = std::ranges::all_of(
       above, [](const Path& part) { return part == "." || part.extension() == ".slice"; });
   const auto section = kSections.find(cgroup.extension());
@@ -30,6 +31,10 @@ Path drop_in_folder(const Path& cgroup) {
 
 }  // namespace
 
+bool is_system_unit(const Path& cgroup) {
+  return !section_for(cgroup).empty();
+}
+
 Status add_drop_in(const Cgroup& cgroup) {
   const std::string_view section = section_for(cgroup.path());
   if (cgroup.version() != 2 || section.empty() || ::access(kRuntimeUnits, F_OK) != 0) {
@@ -41,6 +46,15 @@ Status add_drop_in(const Cgroup& cgroup) {
   return replace_file(folder / kDropIn,
                       fmt::format("{}{}\n[{}]\nMemorySwapMax=infinity\n", kDropInHeading,
                                   cgroup.path().string(), section));
+}
+
+Status add_drop_ins(const Path& agent_socket) {
+  for (const Record& record : find_records(agent_socket)) {
+    if (const Result<Cgroup> cgroup = Cgroup::open(record.cgroup)) {
+      TRY(add_drop_in(*cgroup));
+    }
+  }
+  return {};
 }
 
 void remove_drop_in(const Path& cgroup, uint64_t ended) {

@@ -1,8 +1,10 @@
 #include <csignal>
 
 #include "adviser/guard.h"
+#include "adviser/unit_drop_in.h"
 #include "cli/commands.h"
 #include "os/spawn.h"
+#include "swap/folder.h"
 #include "swap/renewal.h"
 #include "swap/server.h"
 #include "swap/switch.h"
@@ -89,6 +91,12 @@ void add_swap_command(Command program) {
   swap.subcommand("renew",
                   "Free all dead pages, by turning each area off and on. The agent runs this")
       .on_run([] { return exit_status_of(swap::renew_areas()); });
+  swap.subcommand("prepare-reload",
+                  "Keep it open to paged units through a reload of systemd. An upgrade runs this")
+      .on_run([] {
+        const Result<swap::Settings> settings = swap::folder::read_settings();
+        return exit_status_of(settings ? adviser::add_drop_ins(settings->agent_socket) : Status());
+      });
   add_swap_on(swap);
   add_swap_serve(swap);
   add_swap_guard(swap);

@@ -8,6 +8,7 @@
 
 #include "adviser/homecoming.h"
 #include "adviser/settings.h"
+#include "adviser/unit_drop_in.h"
 #include "base/text.h"
 #include "os/run_to_end.h"
 
@@ -41,6 +42,31 @@ Path drop_in_of(const RaisedUnit& unit, const std::string& property) {
   return fmt::format("/run/systemd/{}/{}.d/50-{}.conf",
                      unit.is_transient ? "transient" : "system.control", unit.name().string(),
                      property);
+}
+
+// A copy of that, which a reload reads last.
+Path last_drop_in_of(const RaisedUnit& unit, const std::string& property) {
+  return drop_in_of(unit, property).replace_filename(fmt::format("zz-spillway-{}.conf", property));
+}
+
+// A reload reads drop-ins by name, and one under /etc hides its namesake. The copy is made only
+// where it is needed, since it would also outlast a later `set-property` of the owner's.
+Status keep_through_reloads(const RaisedUnit& unit, const Properties& raised) {
+  TRY_ASSIGN(std::string listed, output_of({"/bin/systemctl", "show", "--value",
+                                            "--property=DropInPaths", "--", unit.name()}));
+  std::erase_if(listed, [](char letter) { return letter == '\n' || letter == '"'; });
+  for (const auto& [property, value] : raised) {
+    const Path ours = drop_in_of(unit, property);
+    const auto wins = [&ours, &name = property](const Path& other) {
+      return other.parent_path() != ours.parent_path() && other.filename() >= ours.filename() &&
+             read_file(other).value_or(name).find(name) != std::string::npos;
+    };
+    if (std::ranges::any_of(split(listed, ' '), wins)) {
+      TRY_ASSIGN(const std::string text, read_file(ours));
+      TRY(replace_file(last_drop_in_of(unit, property), text));
+    }
+  }
+  return {};
 }
 
 // A transient unit that lacks the drop-in is another of the same name.
@@ -95,7 +121,8 @@ Status raise_unit(const adviser::Record& record, const Cgroup& cgroup) {
   }
   TRY(make_directories(kRaisedUnits));
   TRY(replace_file(kRaisedUnits / name, nlohmann::json(unit).dump()));
-  return set_properties(unit, raised);
+  TRY(set_properties(unit, raised));
+  return unit.is_transient ? Status() : keep_through_reloads(unit, raised);
 }
 
 // Its owner may have edited its files meanwhile. A reload would have systemd read them, but would
@@ -106,6 +133,7 @@ Properties own_limits_now(const RaisedUnit& unit) {
   }
   for (const auto& [property, text] : unit.drop_ins_before) {
     (void)write_file(drop_in_of(unit, property), text);
+    (void)write_file(last_drop_in_of(unit, property), "");  // `cat` fails if one has gone.
   }
   const Result<std::string> text = output_of({"/bin/systemctl", "cat", "--", unit.name()});
   if (!text) {
@@ -156,9 +184,8 @@ void tell_systemd_of_raised_limits(const std::vector<adviser::Record>& records) 
     return;
   }
   for (const adviser::Record& record : records) {
-    const Path type = Path(record.cgroup).extension();
     const Result<Cgroup> cgroup = Cgroup::open(record.cgroup);
-    if (!cgroup || (type != ".service" && type != ".scope" && type != ".slice")) {
+    if (!cgroup || !adviser::is_system_unit(record.cgroup)) {
       continue;
     }
     if (const Status told = raise_unit(record, *cgroup); !told) {
@@ -181,6 +208,9 @@ void give_unit_limits_back() {
           ::unlink(drop_in_of(unit, property).c_str());
         }
       }
+    }
+    for (const char* property : {"MemoryMax", "MemoryHigh"}) {
+      ::unlink(last_drop_in_of(unit, property).c_str());
     }
     ::unlink((kRaisedUnits / unit.name()).c_str());
   }

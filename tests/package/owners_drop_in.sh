@@ -1,0 +1,40 @@
+# shellcheck shell=bash disable=SC2154
+# Follows under_systemd.sh.
+
+limit_in_unit_file() { echo MemoryMax=32M >>/etc/systemd/system/job.service; }
+limit_by_property() { systemctl set-property job MemoryMax=32M; }
+
+limit_by_edit() {
+  mkdir /etc/systemd/system/job.service.d
+  printf '[Service]\nMemoryMax=32M\n' >/etc/systemd/system/job.service.d/override.conf
+}
+
+# job_outlives SET_LIMIT COMMAND...
+job_outlives() {
+  cat >/etc/systemd/system/job.service <<END
+[Service]
+Slice=spillway.slice
+ExecStart=sh -c '(until [ -e /run/go ]; do sleep 0.3; done; echo grow 64; sleep 1000) | puppet'
+StandardOutput=truncate:/run/answer
+END
+  "$1"
+  systemctl daemon-reload
+  start_host swap
+  echo 'attach_under = "/sys/fs/cgroup/spillway.slice"' >>"$config"
+  systemctl restart spillway
+  systemctl start job
+  eventually status_says '.containers != []'
+  touch /run/go
+  eventually grep --quiet ok /run/answer
+  "${@:2}"
+  ! somebody_was_oom_killed || bug_shows "$(dmesg | grep 'Killed process')"
+  systemctl is-active --quiet job
+}
+
+stop_and_reload() {
+  systemctl stop spillway
+  ! swap_is_on || fail "swap is still on"
+  ! somebody_was_oom_killed || fail "the stop has killed"
+  systemctl daemon-reload
+  systemctl show job --property MemoryMax
+}
