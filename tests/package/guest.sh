@@ -34,9 +34,13 @@ pagers() {
   spillway status --json | jq --compact-output '[.borrowers[].pid] | sort'
 }
 
+is_paged() { status_says "any(.borrowers[], .containers[]; .name == \"$1\")"; }
+is_not_paged() { status_says "all(.borrowers[], .containers[]; .name != \"$1\")"; }
+
 # start NAME COMMAND...: the command runs a puppet, which `tell NAME` then talks to.
 start() {
   local name=$1 input output
+  rm --force "/tmp/$name.in" "/tmp/$name.out"
   mkfifo "/tmp/$name.in" "/tmp/$name.out"
   "${@:2}" <"/tmp/$name.in" >"/tmp/$name.out" 2>"/tmp/$name.log" &
   exec {input}>"/tmp/$name.in" {output}<"/tmp/$name.out"
@@ -106,17 +110,18 @@ podman_calls_the_hook() {
   spill podman
   local id
   id=$(podman ps --format '{{.ID}}')
-  status_says ".borrowers[] | select(.name == \"$id\") | .remote_bytes > 0 and .disk_bytes > 0" ||
+  is_paged "$id" || fail "the status lacks it: $(spillway status)"
+  # A swap area cannot tell whose page it is given.
+  has_areas ublk 4 ||
+    status_says ".borrowers[] | select(.name == \"$id\") | .remote_bytes > 0 and .disk_bytes > 0" ||
     fail "the borrow limit was not kept: $(spillway status)"
   [ "$(podman exec paged /bin/busybox id -u)" = 1000 ] || fail "podman exec"
 }
 
 the_agent_finds_docker() {
-  local before
-  before=$(pagers)
   start docker docker run "${confined[@]}" --name paged --cgroup-parent spillway.slice \
     puppets /bin/puppet
-  eventually "docker's container has a pager" status_says "[.borrowers[].pid] - $before != []"
+  eventually "docker's container is paged" is_paged "docker-$(docker ps --quiet)"
   spill docker
   [ "$(docker exec paged /bin/busybox id -u)" = 1000 ] || fail "docker exec"
   docker pause paged
@@ -130,11 +135,11 @@ the_agent_finds_docker() {
 the_agent_finds_a_service() {
   start service systemd-run --quiet --pipe --unit paged --slice spillway.slice \
     --property MemoryMax=256M --property DynamicUser=yes /usr/local/bin/puppet
-  eventually "the service has a pager" status_says 'any(.borrowers[]; .name == "paged.service")'
+  eventually "the service is paged" is_paged paged.service
   spill service
   systemctl stop paged
   unset 'to[service]'
-  eventually "its pager has ended" status_says 'all(.borrowers[]; .name != "paged.service")'
+  eventually "it has been let go of" is_not_paged paged.service
 }
 
 # systemd writes a cgroup's settings afresh when it reloads, as it does in every upgrade.
@@ -269,6 +274,23 @@ stopping_turns_swap_off() {
   end_all
 }
 
+runtimes_are_idle() { [ -z "$(podman ps --all --quiet)$(docker ps --all --quiet)" ]; }
+
+runtimes_work_with_the_default_engine() {
+  eventually "the swap is on" has_areas ublk 4
+  podman_calls_the_hook
+  the_agent_finds_docker
+  the_agent_finds_a_service
+  swap_survives_the_service
+  throttles_survive_systemd
+  systemctl stop spillway
+  swap_is_off
+  systemctl daemon-reload
+  all_are_intact
+  end_all
+  eventually "the containers have gone" runtimes_are_idle
+}
+
 has_another_server_than() { [ "$(swap_server)" != "$1" ] && kill -0 "$(swap_server)"; }
 
 # kill_server_and_standby [ANOTHER PROCESS]
@@ -312,9 +334,10 @@ removal_turns_swap_off() {
   run_the_guides_job
 }
 
-(($# > 0)) || set -- stopping_turns_swap_off pages_outlive_every_process removal_turns_swap_off \
-  podman_calls_the_hook the_agent_finds_docker the_agent_finds_a_service \
-  throttles_survive_systemd pagers_survive_the_service stopping_drains_first pagers_survive_removal
+(($# > 0)) || set -- runtimes_work_with_the_default_engine stopping_turns_swap_off \
+  pages_outlive_every_process removal_turns_swap_off podman_calls_the_hook the_agent_finds_docker \
+  the_agent_finds_a_service throttles_survive_systemd pagers_survive_the_service \
+  stopping_drains_first pagers_survive_removal
 for check in install_and_configure "$@"; do
   echo "=== $check (at $SECONDS s)"
   "$check"
