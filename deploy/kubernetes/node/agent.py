@@ -17,7 +17,7 @@ STARTING = HOME / "starting"  # While it exists, the node may be running anythin
 SHORTCUT = "/usr/local/bin/spillway"
 PACKAGED_PROGRAM = "/usr/bin/spillway"
 UNIT = Path("/etc/systemd/system/spillway.service")
-UNITS = [UNIT, UNIT.with_name("spillway-ramfs.service"), UNIT.with_name("spillway-swap.service")]
+UNITS = [UNIT, *(UNIT.with_name(f"spillway-{part}.service") for part in ("ramfs", "swap", "shutdown"))]
 CONFIG = "/etc/spillway/agent.toml"
 SECRET = "/etc/spillway/secret"
 HEADING = "# Written by Spillway's DaemonSet. Edit its ConfigMap, not this file.\n"
@@ -111,6 +111,7 @@ def install():
         return
     print(f"installing {version.name}")
     _copy_version(version)
+    host.run(version / "bin/spillway", "swap", "prepare-reload")
     _start_or_go_back(version, settings)
     _remove_versions_but(version)
     try:

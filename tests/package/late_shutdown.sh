@@ -1,0 +1,68 @@
+# shellcheck shell=bash disable=SC2154
+# Follows under_systemd.sh.
+
+# add_unit NAME COMMAND LINES: it runs the command when it is stopped.
+add_unit() {
+  printf '%s\n' '[Unit]' "${@:3}" '[Service]' Type=oneshot RemainAfterExit=yes "ExecStop=$2" \
+    >"/etc/systemd/system/$1.service"
+}
+
+# The scene's status is 3 if it is left to systemd to turn swap off, and else comes at the shutdown's very end.
+judge_the_shutdown() {
+  sed --in-place 's/^ExecStopPost=.*/ExecStopPost=sh -c "test -e \/run\/rebooting || reboot -ff"/' \
+    /etc/systemd/system/checks.service
+  cat >/root/conclude <<'END'
+printf '%s\n' "$(cat /proc/swaps)" "script ended with status $1" >/dev/ttyS0
+stty --file /dev/ttyS0 drain -echo
+echo b >/proc/sysrq-trigger
+END
+  add_unit judge 'sh -c "! grep ublk /proc/swaps || sh /root/conclude 3"' \
+    DefaultDependencies=no Before=swap.target Conflicts=shutdown.target
+  install -D /dev/stdin /lib/systemd/system-shutdown/judge <<'END'
+#!/bin/sh
+test -e /run/saved && ! pgrep spillway-swap
+sh /root/conclude $?
+END
+  add_unit net "sh -c 'kill -STOP $(cat "$others"/host*/agent.pid | xargs)'" \
+    Before=network-online.target Wants=network-online.target
+  systemctl daemon-reload
+  systemctl start judge net
+}
+
+# start_job HOW_IT_SAVES OPTION...: it leaves a file in /dev/shm.
+start_job() {
+  echo 'attach_under = "/sys/fs/cgroup/spillway.slice"' >>"$config"
+  systemctl restart spillway
+  systemd-run --quiet --unit job --slice spillway.slice --property MemoryMax=32M --property After=net.service \
+    --property "ExecStop=sh -c '$1 && touch /run/saved'" "${@:2}" \
+    sh -c 'until [ -e /run/go ]; do sleep 0.3; done; head -c 32M /dev/urandom | tee /dev/shm/file >/var/tmp/copy
+      (echo grow 64; sleep 1000) | puppet >/run/answer'
+  eventually status_says '.containers != []'
+  touch /run/go
+  eventually grep --quiet --no-messages ok /run/answer
+}
+
+shut_down() {
+  echo "shutting down"
+  touch /run/rebooting
+  systemctl reboot
+  sleep infinity
+}
+
+with_dead_donors() {
+  start_host swap
+  judge_the_shutdown
+  start_job true
+  systemctl stop job
+  # shellcheck disable=SC2046
+  kill -KILL $(cat "$others"/host*/agent.pid)
+  shut_down
+}
+
+with_a_job_that_stops_after_spillway() {
+  start_host swap
+  judge_the_shutdown
+  start_job 'cmp /dev/shm/file /var/tmp/copy' --property Before=spillway.service
+  systemctl set-property spillway.slice MemoryMax=64M
+  shut_down
+}
