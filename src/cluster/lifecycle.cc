@@ -10,6 +10,7 @@
 #include "membership/serf_client.h"
 #include "os/limits.h"
 #include "os/pid_file.h"
+#include "os/pidfd.h"
 #include "swap/folder.h"
 #include "swap/switch.h"
 
