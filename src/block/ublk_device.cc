@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 
 #include <bit>
+#include <mutex>
 
 #include "base/text.h"
 #include "block/queue_settings.h"
@@ -20,6 +21,7 @@ constexpr std::string_view kUblkChannelPrefix = "ublkc";
 constexpr uint32_t kAnyUblkNumber = UINT32_MAX;
 constexpr uint64_t kUblkRecovery = UBLK_F_USER_RECOVERY | UBLK_F_USER_RECOVERY_REISSUE;
 constexpr uint32_t kMaxUblkDiscardBytes = kGiB;
+constexpr uint8_t kUblkDeleteWithoutWaiting = 0x14;  // DEL_DEV_ASYNC, which older headers lack.
 
 // Sends one of the driver's UBLK_CMD_ commands, and waits for it to be done.
 Status control_ublk(uint8_t command, uint32_t number, void* argument = nullptr, uint16_t size = 0) {
@@ -30,8 +32,9 @@ Status control_ublk(uint8_t command, uint32_t number, void* argument = nullptr, 
                                 .len = size,
                                 .addr = reinterpret_cast<uintptr_t>(argument),
                                 .data = {static_cast<uint64_t>(::getpid())}};
-  const uint32_t opcode = command == UBLK_CMD_GET_DEV_INFO ? _IOR('u', command, ublksrv_ctrl_cmd)
-                                                           : _IOWR('u', command, ublksrv_ctrl_cmd);
+  const uint32_t opcode = command == UBLK_CMD_GET_DEV_INFO || command == kUblkDeleteWithoutWaiting
+                              ? _IOR('u', command, ublksrv_ctrl_cmd)
+                              : _IOWR('u', command, ublksrv_ctrl_cmd);
   ring.add(driver, opcode, std::as_bytes(std::span(&header, 1)), 0);
   TRY(ring.submit(1));
   if (const int result = ring.take_completion().value().result; result < 0) {
@@ -158,11 +161,13 @@ Status UblkDevice::add_to_kernel() {
   return control_ublk(UBLK_CMD_SET_PARAMS, *number_, &shape, sizeof(shape));
 }
 
+// The ordinary deletion waits until the device's number is free, and so for ever if a new device
+// takes that first.
 Status UblkDevice::delete_from_kernel() {
-  if (number_) {
+  if (number_ && !control_ublk(kUblkDeleteWithoutWaiting, *number_)) {
     TRY(control_ublk(UBLK_CMD_DEL_DEV, *number_));
-    number_.reset();
   }
+  number_.reset();
   return {};
 }
 
@@ -181,6 +186,8 @@ Status UblkDevice::begin_recovery() const {
 Result<std::unique_ptr<UblkServer>> UblkDevice::attach(EventLoop& loop, Device& device) {
   if (!record_.has_started()) {
     // Nobody uses it yet, and a server that died may have left it half started.
+    static std::mutex one_at_a_time;  // For kernels that have only the ordinary deletion.
+    const std::lock_guard lock(one_at_a_time);
     TRY(delete_from_kernel());
     TRY(add_to_kernel());
   } else if (number_) {
