@@ -1,12 +1,18 @@
-# Bug 1095: on cgroup v1, a job that is killed in a full pool ends late
+# Bug 1095: on cgroup v1, a job that was killed in a full pool ended late
 
-Status: open. Found by: an independent check of the fix of [bug 829](bug-829-killed-job-keeps-a-full-pool.md).
+Status: fixed. Found by: an independent check of the fix of [bug 829](bug-829-killed-job-keeps-a-full-pool.md).
 
-**How it shows.** In guests on a busy machine it took 120 to 180 s, where cgroup v2 took 6. Since requests are [no longer merged](bug-363-merged-reads.md), it took over 30 s in one run of three.
+**How it showed.** In guests on a busy machine it took 120 to 180 s, where cgroup v2 took 6.
 
-**Cause.** The writes do fail, but the thread stays in `try_charge_memcg` and writes again. Probably it goes through all its pages in each of sixteen attempts before it
-looks at its signals, while writes fail for only half a second at a time.
+**Cause.** The writes did fail, but the thread stayed in `try_charge_memcg`, which goes through all of the job's pages up to sixteen times before it looks at its signals.
 
-**No fix was tried.** Failing them without a pause might be three times as quick, but would also fail other containers' system calls sooner.
+**Fix.** The server also takes the killed process's memory, with `process_mrelease`. Then few pages are left to write, and the charge fits.
 
-**Test.** `test_a_killed_job_ends_within_30_seconds_on_cgroup_v1`, among the long tests, is expected to fail.
+| three runs each, on Linux 6.1 | ended after | writes meanwhile |
+|---|---|---|
+| before | over 60 s | 170,000 to 225,000 in the two that were counted |
+| after | 0.6 to 3.1 s | 500 to 5,100 |
+
+**Cost.** None seen. The call frees no shared memory, and needs Linux 5.15.
+
+**Test.** `test_a_killed_job_ends_within_30_seconds_on_cgroup_v1[full_pool]`.

@@ -50,11 +50,31 @@ def test_a_cgroup_that_is_being_reclaimed_from_can_be_removed():
 
 
 @pytest.mark.long
+def test_a_killed_reader_fails_no_writes():
+    """Bug 1171. It waits for silent donors, as the writes do."""
+    commands = """
+        spillway run --memory 16M -- sh -c 'yes | head -c 40000000 >/dev/shm/file; touch /tmp/written; sleep 999' &
+        await "[ -e /tmp/written ] && grep -q '^Writeback: *0' /proc/meminfo"
+        kill -STOP $(cat /var/tmp/cluster/host[1-9]/agent.pid)
+        cat /dev/shm/file >/dev/null &
+        reader=$!
+        mkdir /tmp/hog
+        spillway run --memory 32M -- page_checker hold anonymous 120 /tmp/hog &
+        await "grep -q shmem_swapin /proc/$reader/stack && [ -e /run/spillway-swap/unreachable ]"
+        await "grep -q '^Writeback: *[1-9]' /proc/meminfo"
+        kill -KILL $reader
+        sleep 10
+        grep -q shmem_swapin /proc/$reader/stack || fail "it did not wait"
+        ! dmesg | grep Write-error || fail "writes have failed"
+    """ + END
+    assert run_checks("adviser.sh", commands, "6.12", ["ublk"], cluster=NO_DISK, processors=2) == 0
+
+
+@pytest.mark.long
 @pytest.mark.parametrize("obstacle, lend", [
     pytest.param("kill -STOP $(cat /var/tmp/cluster/host[1-9]/agent.pid)", "256M", id="silent_donors", marks=pytest.mark.xfail(
         raises=KnownFailure, reason="bug 830: on cgroup v1 only writes that lack room give way")),
-    pytest.param("await \"spillway status | grep -q 'waiting for room' || ! sleep 1\"", "32M", id="full_pool", marks=pytest.mark.xfail(
-        raises=KnownFailure, reason="bug 1095: cgroup v1 has a killed thread write again and again"))])
+    pytest.param("await \"spillway status | grep -q 'waiting for room' || ! sleep 1\"", "32M", id="full_pool")])
 def test_a_killed_job_ends_within_30_seconds_on_cgroup_v1(obstacle, lend):
     commands = """
         mkdir /tmp/hog
