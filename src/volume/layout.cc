@@ -443,7 +443,8 @@ void Layout::add_to(VolumeStats& stats, Instant confirmed_since) const {
     stats.remote_bytes += remote != 0 ? bytes : 0;
     stats.disk_bytes += local != 0 ? bytes : 0;
     const bool is_whole =
-        stripe.is_confirmed_whole(confirmed_since) && stripe.unreadable_pages() == 0;
+        stripe.is_confirmed_whole(confirmed_since) && stripe.unreadable_pages() == 0 &&
+        (context_.racks_are_scarce || !stripe.has_all_spares_in_one_rack());
     stats.degraded_bytes += is_whole ? 0 : bytes;
     stats.makeshift_bytes += stripe.grade() != Grade::kWhole ? bytes : 0;
     const uint64_t lost =

@@ -336,6 +336,7 @@ void Placer::carry_out(Plan plan, Grade floor) {
     return fail(floor);
   }
   report(plan);
+  context_.racks_are_scarce = plan.grade != Grade::kWhole;
   recoding_.note(plan);
   end_search();
   if ((replacing_ && !plan.donors.empty() && links_.leased_bytes() > borrow_allowance()) ||
@@ -364,6 +365,7 @@ void Placer::remember(std::vector<Offer*>& donors) {
 
 void Placer::fail(Grade floor) {
   layout_.set_lowest_open_grade(kAnyGrade);
+  context_.racks_are_scarce = true;
   const Instant now = context_.now();
   // A page-out that fails for the borrow limit says nothing of what a replacement would find.
   const bool only_this =

@@ -153,6 +153,18 @@ bool Stripe::depends_on_one_rack() const {
   });
 }
 
+bool Stripe::has_all_spares_in_one_rack() const {
+  const auto fills_its_rack = [this](const Member& member) {
+    const auto is_there = [&](const Member& other) {
+      return other.link() != nullptr && other.link()->site().rack == member.link()->site().rack;
+    };
+    return member.link() != nullptr &&
+           std::cmp_greater_equal(std::popcount(members_where(is_there)), shape_.spare);
+  };
+  return shape_.spare > 1 && grade_ > Grade::kPartlyLocal && grade_ < Grade::kWhole &&
+         members_where(fills_its_rack) != 0;
+}
+
 bool Stripe::depends_on_one_zone() const {
   return could_be_lost_at_once(*this, [this](const DonorLink& one, const DonorLink& other) {
     return one.shares_a_zone_with(

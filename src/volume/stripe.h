@@ -98,6 +98,8 @@ class Stripe {
   // `time` or later.
   bool is_confirmed_whole(Instant time) const;
   bool depends_on_one_rack() const;
+  // Some members share a rack, whose loss would leave it no spare.
+  bool has_all_spares_in_one_rack() const;
   bool depends_on_one_zone() const;          // See Racks::share_a_zone().
   bool is_enough(MemberMask members) const;  // To read every page.
 
