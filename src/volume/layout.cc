@@ -432,6 +432,8 @@ void Layout::free(Stripe& stripe) {
 
 void Layout::add_to(VolumeStats& stats, Instant confirmed_since) const {
   stats.metadata_bytes += pages().memory_bytes();
+  const bool can_spread =
+      !context_.racks_are_scarce && context_.racks.count() == context_.options.protection.width();
   for_each_stripe([&](const Stripe& stripe) {
     const uint64_t bytes = uint64_t{stripe.live_pages()} * page_size_;
     const MemberMask remote = stripe.members_where([](Member& one) { return one.link(); });
@@ -442,9 +444,9 @@ void Layout::add_to(VolumeStats& stats, Instant confirmed_since) const {
     stats.stored_bytes += bytes;
     stats.remote_bytes += remote != 0 ? bytes : 0;
     stats.disk_bytes += local != 0 ? bytes : 0;
-    const bool is_whole =
-        stripe.is_confirmed_whole(confirmed_since) && stripe.unreadable_pages() == 0 &&
-        (context_.racks_are_scarce || !stripe.has_all_spares_in_one_rack());
+    const bool is_whole = stripe.is_confirmed_whole(confirmed_since) &&
+                          stripe.unreadable_pages() == 0 &&
+                          !(can_spread && stripe.has_all_spares_in_one_rack());
     stats.degraded_bytes += is_whole ? 0 : bytes;
     stats.makeshift_bytes += stripe.grade() != Grade::kWhole ? bytes : 0;
     const uint64_t lost =

@@ -302,6 +302,7 @@ void Placer::do_without_a_stripe(Grade floor) {
   std::optional<Vacancies> vacancies;
   if (!replacer_.is_busy()) {
     vacancies = stuck_ ? search.for_repair() : std::nullopt;
+    vacancies = vacancies || floor > Grade::kPartlyLocal ? vacancies : search.for_drain();
     vacancies = vacancies ? vacancies : search.for_recoding();
     layout_.set_merger(stuck_ && !vacancies ? search.for_merging() : Layout::Merger());
   }
@@ -371,7 +372,9 @@ void Placer::fail(Grade floor) {
   const bool only_this =
       floor == kAnyGrade && !replacing_ && max_slabs_ < context_.options.protection.width();
   for (auto grade = static_cast<size_t>(floor); grade < (only_this ? 1 : kGrades); ++grade) {
-    retry_at_[grade] = now + (Grade(grade) == kAnyGrade ? kRetry : kUpgradeRetry);
+    const bool is_urgent =
+        Grade(grade) == kAnyGrade || (replacer_.is_busy() && replacing_ && Grade(grade) == floor);
+    retry_at_[grade] = now + (is_urgent ? kRetry : kUpgradeRetry);
   }
   if (floor == kAnyGrade && !std::exchange(stuck_, true)) {
     spdlog::warn(

@@ -48,6 +48,29 @@ std::optional<Vacancies> VacancySearch::for_repair() const {
       found = match(stripe, stripe.members_where(is_away), offers);
     }
   });
+  return found ? found
+               : find_one([](const Member& one) { return one.standing >= Standing::kRecalled; });
+}
+
+std::optional<Vacancies> VacancySearch::for_drain() const {
+  return find_one([](const Member& one) { return one.standing == Standing::kLeaving; });
+}
+
+// If its own donor has room, it can be unparked.
+std::optional<Vacancies> VacancySearch::find_one(bool (*test)(const Member&)) const {
+  const std::vector<Offer*> offers = survey_.usable();
+  std::optional<Vacancies> found;
+  layout_.for_each_stripe([&](Stripe& stripe) {
+    for (const unsigned i : SetBits(found || offers.empty() ? 0 : stripe.members_where(test))) {
+      const DonorLink* const own = stripe.member(i).link();
+      std::vector<Offer*> others = offers;
+      std::erase_if(others, [own](const Offer* one) { return one->link.get() == own; });
+      const MemberMask trusted = stripe.members_where(std::not_fn(&Member::damaged)) & ~bit(i);
+      if (!found && own != nullptr && stripe.is_enough(trusted)) {
+        found = match(stripe, bit(i), others);
+      }
+    }
+  });
   return found;
 }
 

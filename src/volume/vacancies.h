@@ -23,8 +23,10 @@ class VacancySearch {
                 uint64_t max_bytes)
       : context_(context), layout_(layout), survey_(survey), max_bytes_(max_bytes) {}
 
-  // Members that are gone, or whose donors are away.
+  // Members that are gone, or whose donors are away. Or else one whose memory has been taken back.
   std::optional<Vacancies> for_repair() const;
+  // A member whose donor drains.
+  std::optional<Vacancies> for_drain() const;
   // A copy on a full donor, which a coded stripe would need a slab of. See Recoding.
   std::optional<Vacancies> for_recoding() const;
   // For when no donor has a slab for a repair: two stripes whose pages fit in one, and of which the
@@ -32,6 +34,8 @@ class VacancySearch {
   Layout::Merger for_merging() const;
 
  private:
+  // One member for which `test` holds, and another donor than its own.
+  std::optional<Vacancies> find_one(bool (*test)(const Member&)) const;
   std::optional<Vacancies> match(Stripe& stripe, MemberMask members,
                                  const std::vector<Offer*>& offers) const;
   MemberMask copies_on_full_donors(const Stripe& stripe) const;

@@ -5,10 +5,9 @@ import time
 import pytest
 
 from harness import MIB
-from harness.checks import KnownFailure, assert_same, known_failure_if
+from harness.checks import assert_same
 
-pytestmark = [pytest.mark.idle, pytest.mark.xfail(
-    raises=KnownFailure, reason="bug 1202: only an absent member is replaced in place")]
+pytestmark = pytest.mark.idle
 
 
 @pytest.mark.parametrize("protection, data, spare", [("2", 1, 1), ("4+2", 4, 2)])
@@ -34,4 +33,7 @@ def test_it_takes_the_place_of_a_holder_that_wants_its_memory_back(start_cluster
     while not has_left() and time.monotonic() < deadline:
         time.sleep(0.2)
     assert_same(device.read(), written)
-    known_failure_if(not has_left())
+    assert has_left()
+    for holder in holders[1:1 + spare]:
+        holder.restart()
+    assert_same(device.read(), written)
