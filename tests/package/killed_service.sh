@@ -1,0 +1,56 @@
+# shellcheck shell=bash
+# Follows under_systemd.sh.
+
+agent_pid() { systemctl show --property MainPID --value spillway; }
+has_agent_other_than() { [ "$(agent_pid)" != "$1" ] && status_says true; }
+signal_donors() { cat "${others:?}"/host*/agent.pid | xargs kill "-$1"; }
+pages_read() { awk '$1 == "pswpin" {print $2}' /proc/vmstat; }
+has_paged_since() { (($(pages_read) > $1 + 5000)); }
+
+# start_scanning check|write
+start_scanning() {
+  start_host swap
+  start_service --property MemoryMax=64M
+  tell grow 128
+  for _ in $(seq 1000); do echo "$1"; done >&5
+}
+
+# expect_successor_of PID: systemd learns of a death only when the last thread has ended.
+expect_successor_of() {
+  local deadline=$((SECONDS + 45))
+  until has_agent_other_than "$1"; do
+    if ((SECONDS > deadline)); then
+      systemctl is-active --quiet spillway || fail "the service is $(systemctl is-active spillway)"
+      grep --quiet '^State:.Z' "/proc/$1/status" || fail "the agent is not dead"
+      grep swap /proc/"$1"/task/*/stack || fail "no thread of the agent waits for swap"
+      bug_shows "systemd takes the killed agent for running"
+    fi
+    sleep 0.3
+  done
+}
+
+# Only some kills find a thread of the agent inside the device's queue, so both scenes repeat theirs.
+agent_returns_while_donors_are_silent() {
+  local agent
+  start_scanning check
+  for _ in $(seq 6); do
+    eventually has_paged_since "$(pages_read)"
+    signal_donors STOP
+    sleep 1
+    agent=$(agent_pid)
+    kill -KILL "$agent"
+    expect_successor_of "$agent"
+    signal_donors CONT
+  done
+}
+
+service_returns_after_all_of_it_is_killed() {
+  local agent
+  start_scanning write
+  for _ in $(seq 8); do
+    eventually has_paged_since "$(pages_read)"
+    agent=$(agent_pid)
+    systemctl kill --signal KILL spillway
+    expect_successor_of "$agent"
+  done
+}
