@@ -10,6 +10,7 @@
 #include "os/limits.h"
 #include "os/service_manager.h"
 #include "os/signal_watch.h"
+#include "os/watcher.h"
 #include "swap/folder.h"
 
 namespace spillway {
@@ -21,6 +22,7 @@ constexpr int kLargeBuffer = 128 * kKiB;
 struct AgentOptions {
   Path config_file;
   Path environment_file;
+  Path watcher_folder;
 };
 
 // Quoted so that systemd and a shell read the same. For both, the last line counts. The others name
@@ -39,6 +41,10 @@ Status write_environment_file(const Path& file, const Path& socket) {
 }
 
 Result<int> run_agent(const AgentOptions& options) {
+  std::optional<Watcher> watcher;
+  if (!options.watcher_folder.empty()) {
+    TRY_ASSIGN(watcher, Watcher::start(options.watcher_folder));
+  }
   raise_descriptor_limit();
   ::mallopt(M_MMAP_THRESHOLD, kLargeBuffer);
   std::signal(SIGPIPE, SIG_IGN);  // Losing the reader of the log must not lose the slabs.
@@ -59,7 +65,7 @@ Result<int> run_agent(const AgentOptions& options) {
   while (received == 0 && agent->is_starting()) {
     loop->turn(Duration::max());
   }
-  notify_ready();
+  watcher ? watcher->notify_ready() : notify_ready();
   while (received == 0) {
     loop->turn(Duration::max());
     if (received == SIGHUP) {
@@ -72,6 +78,9 @@ Result<int> run_agent(const AgentOptions& options) {
     loop->turn(Duration::max());
   }
   agent->announce_stop();
+  if (watcher) {
+    watcher->notify_success();
+  }
   return 0;
 }
 
@@ -83,6 +92,9 @@ void add_agent_command(Command program) {
   agent.path("--config", options->config_file, "Its settings, in TOML", Presence::kRequired);
   agent.path("--environment-file", options->environment_file,
              "Write SPILLWAY_AGENT here, for the commands that reload and stop its service");
+  agent.path("--watcher", options->watcher_folder,
+             "For its service: run as the child of a process that exits as soon as the agent is "
+             "dead. Each waits for the last that was given this folder");
   agent.on_run([options] { return run_agent(*options); });
 }
 

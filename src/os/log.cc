@@ -44,6 +44,7 @@ class LogQueue {
 
   // A process that was forked from the owner has no writing thread.
   bool is_ours() const { return ::getpid() == owner_; }
+  void take_over() { owner_ = ::getpid(); }
 
   void add(std::string_view line) {
     std::unique_lock lock(mutex_);
@@ -115,7 +116,7 @@ class LogQueue {
     }
   }
 
-  const pid_t owner_ = ::getpid();
+  pid_t owner_ = ::getpid();
   std::mutex mutex_;
   std::condition_variable changed_;
   std::string queued_;
@@ -160,6 +161,10 @@ void start_logging() {
 
 void start_log_thread() {
   LogQueue::instance().prepare();
+}
+
+void take_over_log() {
+  LogQueue::instance().take_over();
 }
 
 void finish_logging() {

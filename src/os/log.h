@@ -11,6 +11,8 @@ void start_logging();
 
 // Its thread otherwise starts with the first line, when there may be no room for one.
 void start_log_thread();
+// For a child that was forked before that thread began, and is to have one of its own.
+void take_over_log();
 
 // For a process that is about to end. Waits for the queue to empty, for as long as it shrinks.
 void finish_logging();

@@ -309,7 +309,7 @@ pages_outlive_every_process() {
   tell kept grow 96
   kill_server_and_standby
   all_are_intact
-  kill_server_and_standby "$(systemctl show --value --property MainPID spillway)"
+  kill_server_and_standby "$(pgrep --parent "$(systemctl show --value --property MainPID spillway)")"
   start_service afterwards
   tell afterwards grow 96
   all_are_intact

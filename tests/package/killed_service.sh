@@ -1,8 +1,14 @@
 # shellcheck shell=bash
 # Follows under_systemd.sh.
 
-agent_pid() { systemctl show --property MainPID --value spillway; }
-has_agent_other_than() { [ "$(agent_pid)" != "$1" ] && status_says true; }
+# pgrep would read the job's command line, and so wait for its donors.
+agent_pid() {
+  local main children
+  main=$(systemctl show --property MainPID --value spillway)
+  children=$(cat "/proc/$main/task/$main/children" 2>/dev/null) || true
+  echo "${children%% *}"
+}
+has_agent_other_than() { [ "$(agent_pid)" != "$1" ] && systemctl is-active --quiet spillway && status_says true; }
 signal_donors() { cat "${others:?}"/host*/agent.pid | xargs kill "-$1"; }
 pages_read() { awk '$1 == "pswpin" {print $2}' /proc/vmstat; }
 has_paged_since() { (($(pages_read) > $1 + 5000)); }
@@ -15,18 +21,18 @@ start_scanning() {
   for _ in $(seq 1000); do echo "$1"; done >&5
 }
 
-# expect_successor_of PID: systemd learns of a death only when the last thread has ended.
+# expect_successor_of PID
 expect_successor_of() {
   local deadline=$((SECONDS + 45))
   until has_agent_other_than "$1"; do
     if ((SECONDS > deadline)); then
       systemctl is-active --quiet spillway || fail "the service is $(systemctl is-active spillway)"
-      grep --quiet '^State:.Z' "/proc/$1/status" || fail "the agent is not dead"
-      grep swap /proc/"$1"/task/*/stack || fail "no thread of the agent waits for swap"
-      bug_shows "systemd takes the killed agent for running"
+      grep --no-messages swap /proc/"$1"/task/*/stack || true
+      fail "systemd takes the killed agent for running"
     fi
     sleep 0.3
   done
+  echo "$1 has a successor, and $(grep --no-messages --files-with-matches swap /proc/"$1"/task/*/stack | wc -l) threads that wait"
 }
 
 # Only some kills find a thread of the agent inside the device's queue, so both scenes repeat theirs.

@@ -2,13 +2,11 @@
 
 import pytest
 
-from harness.checks import KnownFailure
 from package.under_systemd import check_scene
 
 pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 1200: a thread that waits for swap keeps the agent from ending")
 @pytest.mark.parametrize("scene", ["service_returns_after_all_of_it_is_killed",
                                    "agent_returns_while_donors_are_silent"])
 def test_systemd_starts_another_agent(scene):
