@@ -6,7 +6,7 @@ Status: fixed on Linux 6.1 and 6.12, and partly on 7.3. Found by: reading the co
 
 **Cause.** A request fails as a whole, and the kernel does not ask again. For shared memory it reads the slots around a fault's, whoever owns them.
 
-**Fix.** Ublk and NBD devices are made with `nomerges = 2`, so that each page has a request of its own. For Linux 7.3 and loop devices, the server also keeps
+**Fix.** All devices are made with `nomerges = 2`, so that each page has a request of its own. For Linux 7.3, the server also keeps
 `vm.page-cluster` at 0 while any page is lost or out of reach.
 
 **Cost.** Meanwhile every fault on the host reads one page. And more requests always take more time. A memfd of 40 MiB was filled and checked under a limit of 16, in a guest of one
@@ -18,15 +18,17 @@ processor at a fixed speed, alternately. Real hosts were not timed; there a queu
 | the same, with 2 ms of delay to the donors | 15.4, 13.8 | 14.2, 14.0 |
 | 6.1, NBD | 15.8, 13.8 | 25.0, 25.7 |
 
+On the development machine's 7.3 and its loop devices, two runs each way showed no cost beyond a busy machine's noise.
+
 | other option | why not |
 |---|---|
 | Answer only the part before the lost page | The loop transport does. The pages behind it still fail, and NBD has no short answer. |
 | `nomerges` only after a loss | Too late. And the kernel freezes the queue to change it, so one waiting write would hold up every read. |
 | One page to a request, by its size | On 7.3 the parts of a split bio still share one status. |
-| `vm.page-cluster` at 0 always | Not tried. `swapoff` would wait for each single page, and a renewal already misses its 30 s. Advice would still join pages. |
+| `vm.page-cluster` at 0 always | Tried on 7.3, twice each way. Renewing the areas under a memfd of 300 MiB took 15 and 18 s in place of 4, so bug 444 gets worse. And `MADV_WILLNEED` does not heed the setting. |
 
 **What is left.** Linux 7.3 joins neighbours in one bio above the block layer, and the test still fails there with `nomerges`. A device has one status for that bio, so no server can fix it.
-There and on loop devices these stay exposed: reads that were sent before the server knew, two faults on neighbouring slots at once, and read-ahead by advice.
+Failing it loses the neighbours, and answering it makes up bytes for the lost page. So there these stay exposed: reads that were sent before the server knew, and read-ahead by advice.
 A device that 0.1.0 has made merges until the swap is next turned off.
 
 **Tests.** `lost_pages_spare_their_neighbours` in `tests/swap/safe_pages.sh`, and `neighbours_are_spared_before_the_loss_is_known`, which is expected to fail on 7.3.

@@ -124,7 +124,8 @@ Status LoopDevice::try_to_bind() const {
     TRY_ASSIGN(number, control_loop_devices(LOOP_CTL_ADD, -1));
     TRY(replace_file(record_.folder / kLoopNumberFile, std::to_string(*number)));
   }
-  TRY(set_up_queue(loop_node(*number), {{"max_sectors_kb", kMaxFuseTransferBytes / kKiB}}));
+  TRY(set_up_queue(loop_node(*number),
+                   {{"max_sectors_kb", kMaxFuseTransferBytes / kKiB}, kNoMerging}));
   // Linux 6.12 takes the size that it last heard of, and does not ask.
   TRY(run_to_end({"/bin/sh", "-c", "test -s \"$0\"", backing_}));
   std::ignore = run_to_end({kLosetup, "--direct-io=on", fmt::format("--sector-size={}", kPageSize),

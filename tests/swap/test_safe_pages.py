@@ -42,7 +42,7 @@ def test_lost_pages_spare_the_pages_in_neighbouring_slots(kernel, transport):
 
 @pytest.mark.long
 @pytest.mark.parametrize("kernel, transport", [
-    ("6.12", "ublk"), ("6.1", "nbd"),
+    ("6.12", "ublk"), ("6.1", "nbd"), ("6.12", "loop"),
     pytest.param("7.x", "ublk", marks=pytest.mark.xfail(
         raises=KnownFailure, strict=False, reason="bug 363: the kernel reads neighbouring slots in one request"))])
 def test_neighbours_are_spared_before_the_server_knows_of_a_loss(kernel, transport):
