@@ -1,9 +1,12 @@
 #include "swap/server_control.h"
 
+#include <spdlog/spdlog.h>
+
 #include <csignal>
 #include <thread>
 
 #include "base/clock.h"
+#include "container/procfs.h"
 #include "os/pid_file.h"
 #include "swap/folder.h"
 #include "swap/inheritance.h"
@@ -100,6 +103,14 @@ Status stop_server() {
         })) {
       return {};
     }
+  }
+  // A thread that hangs on local disk keeps the server's locks, but will never serve again.
+  const pid_t server = pid_file_owner(folder::kServerPid).value_or(0);
+  if (const std::optional<TaskStat> first_thread = thread_stat(server);
+      first_thread && first_thread->state == 'Z' && !pid_file_owner(folder::kStandbyPid)) {
+    spdlog::warn("process {}, the killed swap server, cannot exit yet; check the local disk",
+                 server);
+    return {};
   }
   return failure("the swap server does not exit, even when killed");
 }

@@ -46,5 +46,8 @@ swap_off_ends() {
   hang_a_write
   (spillway swap off --force && touch /tmp/off) &
   within 60 "[ -e /tmp/off ]"
+  [ -n "${verdict:-}" ] || fsfreeze --unfreeze "$DISK" # A new volume needs the disk.
+  start_checker next hold anonymous 24 paged
+  finish_checker next 0
   end_scene
 }

@@ -11,10 +11,12 @@ from swap.scene import BUG_SHOWS
 pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 1051: a server with a hung disk cannot exit")
-@pytest.mark.parametrize("scene", ["the_standby_takes_over", "swap_off_ends"])
-def test_nothing_waits_for_the_disk(scene):
-    status = run_checks("server_faults.sh", (HERE / "hung_disk.sh").read_text() + scene, "6.12", ["ublk"],
+@pytest.mark.parametrize("scene, transport", [
+    ("swap_off_ends", "ublk"), ("swap_off_ends", "nbd"),
+    pytest.param("the_standby_takes_over", "ublk", marks=pytest.mark.xfail(
+        raises=KnownFailure, reason="bug 1051: a server with a hung disk cannot exit"))])
+def test_nothing_waits_for_the_disk(scene, transport):
+    status = run_checks("server_faults.sh", (HERE / "hung_disk.sh").read_text() + scene, "6.12", [transport],
                         modules=["loop"], programs=[shutil.which("mkfs.ext4")], processors=2,
                         cluster=["--slab", "4M", "--delay-us", "0", "--set", 'engine = "swap"'])
     known_failure_if(status == BUG_SHOWS)
