@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "doctor/probe.h"
+#include "control/probe.h"
 
 namespace spillway::doctor {
 namespace {

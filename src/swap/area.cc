@@ -16,7 +16,8 @@ namespace {
 constexpr Duration kSwapOffCheckInterval = 20ms;
 // It needs no timer: a volume that holds pages wakes the loop at least each second.
 constexpr Duration kLossCheckInterval = 200ms;
-constexpr Duration kPassingLackOfRoom = 500ms;
+// Donors that restart, reclaim or fall silent are replaced sooner. Limits do not give way to that.
+constexpr Duration kPassingLackOfRoom = 5s;
 // Writes that have failed wait no more, but the pool is still full.
 constexpr Duration kLackOfRoomLingers = 3s;
 
@@ -83,7 +84,8 @@ void Area::look_for_unreadable_pages(Borrower& borrower) {
 void Area::note_whether_room_lacks(bool lacks_room) {
   const Instant now = loop_->now();
   lacks_room_since_ = lacks_room ? std::optional(lacks_room_since_.value_or(now)) : std::nullopt;
-  if (now - lacks_room_since_.value_or(now) >= kPassingLackOfRoom) {
+  if (lacks_room &&
+      (now - *lacks_room_since_ >= kPassingLackOfRoom || commons_.renewal_signs.lacks_room())) {
     commons_.renewal_signs.lacks_room_until = now + kLackOfRoomLingers;
   }
 }

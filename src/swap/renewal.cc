@@ -19,6 +19,7 @@
 #include "swap/full_cgroups.h"
 #include "swap/kernel_swap.h"
 #include "swap/limit_keeper.h"
+#include "swap/pool_room.h"
 #include "swap/renewal_signs.h"
 
 namespace spillway::swap {
@@ -28,6 +29,7 @@ constexpr Duration kRenewalTick = 5ms;
 constexpr Duration kReadsWaitLapses = 200ms;
 constexpr Duration kFullPoolCheckInterval = 100ms;
 constexpr Duration kTimeToFreeze = 10s;
+constexpr uint64_t kSpareRoomDivisor = 4;
 
 std::atomic<bool> renewal_must_stop = false;
 
@@ -73,19 +75,32 @@ class Renewal {
  private:
   uint64_t used_in(uint32_t area) const { return occupancy_of({nodes_[area]}).used; }
 
-  // How many areas can be off at once. Containers go on paging out meanwhile.
+  // How many areas can be off at once. An area keeps its copies until it is
+  // off, so the pages that move need room twice. That has to be known beforehand, since nothing
+  // stops swapoff in the middle of a process.
   Result<size_t> choose_width(uint32_t next) const {
-    if (has_lacked_room_ || signs_.lacks_room()) {
-      TRY(is_version2_ ? check_pages_fit_present_limits(used_in(next))
-                       : check_pages_fit_their_cgroups());
+    const uint64_t in_each = used_in(next);
+    const uint64_t moving = in_each + in_each / kSpareRoomDivisor;
+    const uint64_t room =
+        has_lacked_room_ || signs_.lacks_room()
+            ? 0
+            : estimate_pool_room(settings_, moving * nodes_.size()).value_or(UINT64_MAX);
+    if (room <= moving) {
+      TRY(is_version2_ ? check_pages_fit_present_limits(in_each) : check_pages_fit_their_cgroups());
       return 1;
     }
+    TRY_ASSIGN(const size_t width, width_that_slots_allow());
+    return moving * width <= room ? width : 1;
+  }
+
+  // Containers go on paging out meanwhile.
+  Result<size_t> width_that_slots_allow() const {
     const uint64_t used = occupancy_of(nodes_).used;
     const size_t half = nodes_.size() / 2;
     if (2 * used < half * settings_.area_size()) {
       return nodes_.size() - half;
     }
-    if (used + used / 4 < (nodes_.size() - 1) * settings_.area_size()) {
+    if (used + used / kSpareRoomDivisor < (nodes_.size() - 1) * settings_.area_size()) {
       return 1;
     }
     return failure("the other areas lack room for the pages of one; raise swap_size or swap_areas");

@@ -15,7 +15,7 @@ namespace spillway::swap {
 struct RenewalSigns {
   static constexpr size_t kMostAreas = 32;
 
-  // From the server: some area's page-outs are waiting for room.
+  // From the server: some area's page-outs have been waiting for room for seconds.
   std::atomic<Instant> lacks_room_until;
   // From the renewal: the containers have room for the pages that come back, so those page-outs
   // may fail.

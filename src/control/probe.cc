@@ -1,9 +1,9 @@
-#include "doctor/probe.h"
+#include "control/probe.h"
 
 #include "control/call_each.h"
 #include "protocol/call.h"
 
-namespace spillway::doctor {
+namespace spillway {
 namespace {
 
 constexpr Duration kPatience = 2s;
@@ -81,4 +81,4 @@ Result<std::vector<Probe>> probe_peers(const Terms& terms) {
   return probes;
 }
 
-}  // namespace spillway::doctor
+}  // namespace spillway

@@ -5,7 +5,7 @@
 #include "control/messages.h"
 #include "protocol/messages.h"
 
-namespace spillway::doctor {
+namespace spillway {
 
 // What came of calling one peer as a borrower would.
 struct Probe {
@@ -22,4 +22,4 @@ struct Probe {
 // Calls every candidate, many at a time, and leases nothing. Blocks.
 Result<std::vector<Probe>> probe_peers(const Terms& terms);
 
-}  // namespace spillway::doctor
+}  // namespace spillway
