@@ -8,6 +8,6 @@ Status: fixed. Found by: an independent check of the fix of bug 965.
 
 **Fix.** The guard of [bug 836](bug-836-lowering-the-limit-kills.md). It needs no drop-in, so it serves any unit.
 
-**What is left.** While the agent is paused or away, nobody raises `memory.max` between systemd's two writes. The guard then races the kernel, as the adviser did, though it is woken by the write itself.
+While the agent is away, the guard [refuses systemd the second write](bug-965-daemon-reload-kills.md).
 
 **Test.** `tests/package/test_changed_property.py`.

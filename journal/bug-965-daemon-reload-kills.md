@@ -1,6 +1,6 @@
 # Bug 965: A reload of systemd, as in every upgrade, OOM-kills a container that is paging
 
-Status: fixed for the system's own units. Found by: an independent check of the operator's tools.
+Status: fixed while pages can leave. Found by: an independent check of the operator's tools.
 
 **How it showed.** Under the swap engine, with no fault. `docker run --memory 64m --cgroup-parent spillway.slice` works through 200 MiB, of a total of
 512. `dpkg -i` of a newer Spillway ends it with 137, and so does a bare `systemctl daemon-reload` for a unit with the same two limits. While the agent
@@ -15,7 +15,10 @@ before it writes the limits, so nobody has to call systemd. Writing more quickly
 
 **Cost.** `systemctl status` may say that the unit has changed on disk. After a reload while no agent runs, the kernel no longer stops the container past its total.
 
-**What is left.** The reload still lowers `memory.max` for a moment, which kills a container that is past its limit while no page can leave (bug 1020).
-A user's units, and a scope whose container is in a cgroup beneath it, get no drop-in, and rely on [the guard](bug-836-lowering-the-limit-kills.md).
+**With no agent.** `systemctl set-property` does not read the drop-in, and a user's unit has none. [The guard](bug-836-lowering-the-limit-kills.md) undid systemd's write only just after it,
+which killed a busy unit at the fourth change. So while `memory.max` is the owner's and no adviser raises it, the guard refuses systemd that write. systemd goes on without it.
 
-**Test.** `tests/package/test_reload_kills.py`.
+**What is left.** Any other program that writes `memory.max` first, and then `memory.swap.max`, still races the guard while the agent is away. To refuse it would make it fail.
+That, and a limit that is written while no page can leave, are [bug 1020](bug-1020-limit-written-while-no-page-can-leave.md).
+
+**Tests.** `tests/package/test_reload_kills.py`.

@@ -74,7 +74,7 @@ AdvisedContainer::AdvisedContainer(std::shared_ptr<const Cgroup> cgroup, Meter m
 // Only an adviser takes a loan back, so without one there is no point in being frozen for that.
 AdvisedContainer::~AdvisedContainer() {
   reclaimers_.assign(cgroup_, 0);
-  if (is_frozen_for_loan_) {
+  if (record_.is_frozen_for_loan) {
     brake_.release();
   }
 }
@@ -177,6 +177,7 @@ bool AdvisedContainer::look(Instant now, bool swap_is_nearly_full) {
   }
   if (lowering_.valid() && lowering_.wait_for(0s) == std::future_status::ready) {
     lowering_.get();
+    set_swap_closed(false);
   }
   notice_owners_limit();
   choose_locked_loan();
@@ -348,19 +349,21 @@ void AdvisedContainer::note_shortage() {
 }
 
 // When swap is nearly full, containers that do not grow can go on paging, and end. On version 1 it
-// must never run out, so there each may grow by as much as it leaves free.
+// must never run out, so there each may grow by as much as it leaves free. What a container holds
+// on loan counts against its quota, or the loan could not be called.
 bool AdvisedContainer::has_used_up_its_swap() const {
   const uint64_t quota = record_.swap_quota;
+  const uint64_t callable = rightful_loan() - locked_loan_;
   if (cgroup_->version() == 1) {
     const uint64_t needed = seen_.usage.needed;
     const uint64_t resident = allowance().limit + rightful_loan();
-    return needed > resident + quota - quota / kBrakingShareDivisor ||
+    return needed + callable > resident + quota - quota / kBrakingShareDivisor ||
            (seen_.swap_is_nearly_full &&
             needed + kLeastUsefulSwap > std::max(record_.size_at_shortage, resident) + free_swap());
   }
   const Allowance sizes = allowance();
   const uint64_t kept = minus_or_zero(seen_.usage.kept(), seen_.usage.in_transit);
-  return kept > sizes.resident() + quota ||
+  return kept + callable > sizes.resident() + quota ||
          (seen_.swap_is_nearly_full &&
           kept > std::max(record_.size_at_shortage + kLeastUsefulSwap, sizes.resident()) &&
           kept > sizes.throttle_from() + kKernelCountBatch + seen_.charges.swap + free_swap());
@@ -381,25 +384,43 @@ void AdvisedContainer::apply_brake() {
   if (!is_out_of_swap_ && !advice_.has_crept) {
     room_to_end_ = 0;
   }
-  const bool must_wait = (is_out_of_swap_ || advice_.has_crept) && !has_room_to_end();
+  const bool must_wait =
+      is_swap_closed_ || ((is_out_of_swap_ || advice_.has_crept) && !has_room_to_end());
   const bool must_stop = (is_slow_to_return_loan() || must_wait) && process_ != 0 &&
                          !is_being_killed_ && !brake_.is_paused_by_owner();
-  if (const bool flag = must_stop || !brake_.is_thawed(); flag != record_.may_be_frozen) {
-    record_.may_be_frozen = flag;
+  const bool may_be_frozen = must_stop || !brake_.is_thawed();
+  const bool is_for_loan = may_be_frozen && !must_wait;
+  if (may_be_frozen != record_.may_be_frozen || is_for_loan != record_.is_frozen_for_loan) {
+    record_.may_be_frozen = may_be_frozen;
+    record_.is_frozen_for_loan = is_for_loan;
     save_record(*cgroup_, record_);
   }
-  is_frozen_for_loan_ = must_stop && !must_wait;
   brake_.steer(must_stop, seen_.now);
 }
 
 // Version 1 cannot tell cached names from the kernel's other memory, so they may be what has frozen
 // it. To be asked for a lower limit on memory and swap together has it drop them, and swap nothing.
+// While the host's swap is nearly full its limit is raised, so there it is emptied with swap
+// closed.
 void AdvisedContainer::drop_caches_once_frozen() {
   if (cgroup_->version() != 1 || !is_out_of_swap_ || !brake_.is_frozen()) {
     has_dropped_caches_ = false;
-  } else if (!lowering_.valid() && seen_.usage.kept() > record_.imposed &&
-             !std::exchange(has_dropped_caches_, true)) {
+  } else if (lowering_.valid() || has_dropped_caches_) {
+    return;
+  } else if (excess_ != 0 && seen_.swap_is_nearly_full) {
+    has_dropped_caches_ = true;
+    set_swap_closed(true);
+    lowering_ = reclaimers_.run(cgroup_, [](const Cgroup& cgroup) { cgroup.drop_caches(0); });
+  } else if (seen_.usage.kept() > record_.imposed) {
+    has_dropped_caches_ = true;
     lowering_ = reclaimers_.lower_limit(cgroup_, without_second_limit(1).first, record_.imposed);
+  }
+}
+
+void AdvisedContainer::set_swap_closed(bool is_closed) {
+  if (std::exchange(is_swap_closed_, is_closed) != is_closed) {
+    (void)apply_settings();
+    update_nested(*cgroup_, settings_, record_.original);
   }
 }
 
@@ -408,6 +429,9 @@ void AdvisedContainer::drop_caches_once_frozen() {
 void AdvisedContainer::choose_excess() {
   const uint64_t limit = allowance().limit;
   room_for_fallocate_ = fallocate_.room_needed(*cgroup_, seen_.usage, limit);
+  if (room_for_fallocate_ != 0) {
+    room_for_fallocate_ += minus_or_zero(seen_.charges.resident, seen_.usage.evictable);
+  }
   const bool may_be_in_a_call =
       cgroup_->version() == 1 && brake_.is_on() && seen_.swap_is_nearly_full;
   const uint64_t wanted = may_be_in_a_call ? Cgroup::kUnlimited : room_for_fallocate_;
@@ -432,8 +456,8 @@ Status AdvisedContainer::apply_settings() {
   // A call that was under way when the container was frozen needs room to end.
   const bool needs_room = cgroup_->version() == 1 && brake_.is_frozen();
   const uint64_t quota = needs_room ? backstop_for(record_.swap_quota) : record_.swap_quota;
-  const SwapTerms terms{allowance(),           record_.imposed, quota,
-                        host_.compressed_tier, advice_.is_full, least_swap_max()};
+  const SwapTerms terms{allowance(),     record_.imposed,  quota,          host_.compressed_tier,
+                        advice_.is_full, least_swap_max(), is_swap_closed_};
   const uint64_t throttle = terms.allowance.throttle_from();
   Status outcome;
   for (const auto& [file, wanted] : settings_for(cgroup_->version(), terms)) {
@@ -558,7 +582,9 @@ void AdvisedContainer::grant(uint64_t bytes) {
 LocalLoan AdvisedContainer::loan() const {
   const bool may_borrow =
       host_.lends_locally && !has_ended_ && (record_.pod.empty() || record_.sizes.resident != 0);
-  return {.wanted = may_borrow ? advice_.wanted_loan : 0,
+  return {.wanted = may_borrow
+                        ? std::min(advice_.wanted_loan, round_down(record_.swap_quota, kPageSize))
+                        : 0,
           .held = record_.loan,
           .used = std::min(record_.loan, minus_or_zero(seen_.charges.resident, allowance().limit))};
 }

@@ -76,6 +76,7 @@ class AdvisedContainer {
   bool has_room_to_end();
   void apply_brake();
   void drop_caches_once_frozen();
+  void set_swap_closed(bool is_closed);
   void choose_excess();
   void notice_owners_limit();
   uint64_t least_swap_max() const;
@@ -115,8 +116,8 @@ class AdvisedContainer {
   bool is_released_ = false;
   bool has_ended_ = false;
   bool is_out_of_swap_ = false;
-  bool is_frozen_for_loan_ = false;
   bool has_dropped_caches_ = false;
+  bool is_swap_closed_ = false;
   bool is_being_killed_ = false;
   bool has_started_aging_ = false;
   Instant next_look_{};

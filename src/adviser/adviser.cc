@@ -31,7 +31,7 @@ Adviser::Adviser(EventLoop& loop, const Path& agent_socket, HostOptions options,
       options_(std::move(options)),
       on_loan_(std::move(on_loan)),
       fence_(agent_socket),
-      guard_(agent_socket),
+      guard_(agent_socket, options_.lends_locally),
       tier_(options_.host_settings, options_.compressed_tier),
       reclaimers_(std::clamp(usable_cpus(), kFewestReclaimerThreads, kMostReclaimerThreads)) {
   post([this, agent_socket] {

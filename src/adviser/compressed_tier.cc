@@ -13,6 +13,7 @@ namespace {
 const Path kZswap = "/sys/module/zswap/parameters";
 const Path kZswapEnabled = kZswap / "enabled";
 const Path kZswapPercent = kZswap / "max_pool_percent";
+const Path kZswapShrinker = kZswap / "shrinker_enabled";
 
 constexpr Duration kSteerInterval = 5ms;
 // The kernel's index of the pool, which /proc/meminfo leaves out: an entry and a pointer a page.
@@ -51,7 +52,9 @@ void share_out(uint64_t pool_size, uint64_t all_swapped, std::span<TierUser> use
 // The shrinker came with Linux 6.8. Before 6.18 the allocator may be zbud, which saves at most
 // half.
 void CompressedTier::claim_zswap(const KernelSettings& ledger) {
-  if (!read_kernel_setting(kZswap / "shrinker_enabled").empty() && ledger.set(kZswapPercent, "0")) {
+  const std::string shrinks = read_kernel_setting(kZswapShrinker);
+  if (!shrinks.empty() && ledger.set(kZswapPercent, "0")) {
+    (void)ledger.set(kZswapShrinker, shrinks);
     (void)ledger.set(kZswap / "zpool", "zsmalloc");
     (void)ledger.set(kZswapEnabled, "N");
   }
@@ -93,7 +96,8 @@ void CompressedTier::steer(Instant now, std::span<TierUser> users) {
 }
 
 // The kernel's own bound on the pool is for when the agent dies with the tier open. With a bound of
-// zero, the next page-out has the kernel write the whole pool to the device.
+// zero, the next page-out has the kernel write the pool to the device. Linux 6.12 soon gives that
+// up, so the shrinker lets each container's own reclaim do it too.
 void CompressedTier::enter(TierState state, uint64_t room) {
   const uint64_t hundredth = ::sysconf(_SC_PHYS_PAGES) * kPageSize / 100;
   const std::pair wanted(state, state == TierState::kOpen ? room / hundredth + 1 : 0);
@@ -102,6 +106,10 @@ void CompressedTier::enter(TierState state, uint64_t room) {
   }
   if (state != TierState::kClosed) {
     (void)write_file(kZswapPercent, std::to_string(wanted.second));
+  }
+  if (const auto originals = ledger_.originals(); originals.contains(kZswapShrinker)) {
+    (void)write_file(kZswapShrinker,
+                     state == TierState::kDraining ? "Y" : originals.at(kZswapShrinker));
   }
   (void)write_file(kZswapEnabled, state == TierState::kClosed ? "N" : "Y");
 }

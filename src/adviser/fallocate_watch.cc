@@ -76,8 +76,12 @@ uint64_t FallocateWatch::room_needed(const Cgroup& cgroup, const Usage& usage, u
   const bool one_has_ended = 0 != std::erase_if(callers_, [](const auto& caller) {
                                return !is_in_fallocate(caller.first).value_or(true);
                              });
+  // Other files that are mapped can keep that figure low, but not from rising.
+  least_unmapped_ = std::min(least_unmapped_, usage.unmapped_shared);
+  const int64_t unmapped = usage.unmapped_shared - std::min<int64_t>(least_unmapped_, 0);
   if (one_has_ended ||
-      (has_grown && usage.unmapped_shared >= harmless && size_of_calls() < harmless)) {
+      (has_grown && std::cmp_greater_equal(unmapped, harmless) && size_of_calls() < harmless)) {
+    least_unmapped_ = usage.unmapped_shared;
     for (const pid_t caller : find_callers_of_fallocate(cgroup)) {
       callers_.try_emplace(caller, last_grown_);
     }

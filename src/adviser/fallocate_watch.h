@@ -13,9 +13,9 @@ namespace spillway::adviser {
 // It must never open a job's file: see journal/bug-370-one-large-fallocate.md.
 class FallocateWatch {
  public:
-  // How much the container must be able to hold, so that no call fails; zero if none is in danger.
-  // It makes no system call unless shared memory that nobody has mapped is growing. Otherwise the
-  // calling thread may visit the processors on which the container's threads run.
+  // How much room the calls need beside what is locked, so that none fails; zero if none is in
+  // danger. It makes no system call unless shared memory that nobody has mapped is growing.
+  // Otherwise the calling thread may visit the processors on which the container's threads run.
   uint64_t room_needed(const Cgroup& cgroup, const Usage& usage, uint64_t limit);
 
  private:
@@ -36,6 +36,7 @@ class FallocateWatch {
   std::map<pid_t, FileId> callers_;     // Threads, and the file of each that last grew most.
   FileId last_grown_;  // It stands for a new caller's, whose sibling may have been read first.
   uint64_t needed_before_ = 0;
+  int64_t least_unmapped_ = 0;  // Since the last search.
 };
 
 }  // namespace spillway::adviser

@@ -11,6 +11,8 @@
 #include <climits>
 #include <list>
 
+#include "adviser/fence.h"
+#include "adviser/growth_brake.h"
 #include "adviser/homecoming.h"
 #include "adviser/settings.h"
 #include "container/cgroups/hierarchy.h"
@@ -49,20 +51,27 @@ class Guard {
   void take_turn();
 
  private:
+  struct Opening {
+    Fd file;
+    pid_t thread;
+  };
+
   struct Ward {
     Cgroup cgroup;
     Fd limit;
     Fd swap_limit;
+    ino_t id = cgroup.id();
     ino_t limit_inode = inode_of(limit);
     ino_t swap_limit_inode = inode_of(swap_limit);
     Instant hold_until{};
-    std::vector<Fd> held;  // Openings of memory.swap.max.
+    std::vector<Opening> held;  // Of memory.swap.max.
     std::unique_ptr<OomShield> shield;
     Instant shield_until{};
     std::set<pid_t> writers;  // Threads for whose write of memory.max the shield is up.
   };
 
   void take_messages();
+  void end_freezes_for_loans();
   Status add(const Path& path);
   void prune();
   bool is_mine(const Cgroup& cgroup) const;
@@ -72,7 +81,9 @@ class Guard {
   static void prepare_for_limit(Ward& ward, pid_t opener);
   void lower_shield(Ward& ward) const;
   bool awaits_adviser(const Ward& ward) const;
-  void allow(const Fd& opened) const;
+  static bool has_owners_limit(const Ward& ward);
+  void release_held(Ward& ward) const;
+  void answer(const Fd& opened, uint32_t verdict) const;
 
   Fd agent_;
   const pid_t agent_pid_ = ::getppid();
@@ -93,7 +104,7 @@ void Guard::take_turn() {
   }
   for (Ward& ward : wards_) {
     if (!ward.held.empty() && !awaits_adviser(ward)) {
-      std::ranges::for_each(std::exchange(ward.held, {}), std::bind_front(&Guard::allow, this));
+      release_held(ward);
     }
     if (ward.shield) {
       lower_shield(ward);
@@ -119,18 +130,35 @@ void Guard::take_messages() {
   }
   if (length == 0 || errno != EAGAIN) {
     agent_.reset();
+    end_freezes_for_loans();
   }
 }
 
+void Guard::end_freezes_for_loans() {
+  for (const Ward& ward : wards_) {
+    if (std::optional<Record> record = load_record(ward.cgroup.folder());
+        record && record->is_frozen_for_loan) {
+      GrowthBrake(ward.cgroup, /*may_be_frozen=*/true).release();
+      record->may_be_frozen = record->is_frozen_for_loan = false;
+      save_record(ward.cgroup, *record);
+    }
+  }
+  wards_.remove_if([](const Ward& ward) { return ward.cgroup.version() == 1; });
+}
+
 Status Guard::add(const Path& path) {
-  TRY_ASSIGN(const Fd place, open_file(path / kSwapMax, O_PATH));
+  TRY_ASSIGN(const Fd place, open_file(path, O_PATH));
   if (::setxattr(path.c_str(), kGuardAttribute, name_.data(), name_.size(), 0) < 0) {
     return errno_failure("set the attribute {}", kGuardAttribute);
   }
-  if (std::ranges::count(wards_, inode_of(place), &Ward::swap_limit_inode) != 0) {
+  if (std::ranges::count(wards_, inode_of(place), &Ward::id) != 0) {
     return {};
   }
   TRY_ASSIGN(Cgroup cgroup, Cgroup::open(path));
+  if (cgroup.version() == 1) {
+    wards_.push_back({std::move(cgroup)});
+    return {};
+  }
   TRY_ASSIGN(Fd limit, open_file(cgroup.limit_file(), O_RDONLY));
   TRY_ASSIGN(Fd swap_limit, open_file(cgroup.folder() / kSwapMax, O_RDWR));
   wards_.push_back({std::move(cgroup), std::move(limit), std::move(swap_limit)});
@@ -175,16 +203,16 @@ void Guard::take(const fanotify_event_metadata& event) {
       event.pid == ::getpid() || (agent_ && ::tgkill(agent_pid_, event.pid, 0) == 0);
   const bool is_opening = (event.mask & FAN_OPEN_PERM) != 0;
   if (ward == wards_.end() || is_ours || !is_mine(ward->cgroup)) {
-    return is_opening ? allow(file) : void();
+    return is_opening ? answer(file, FAN_ALLOW) : void();
   }
   if (inode == ward->limit_inode && is_opening) {
     prepare_for_limit(*ward, event.pid);
-    allow(file);
+    answer(file, FAN_ALLOW);
   } else if (inode == ward->limit_inode) {
     ward->hold_until = monotonic_now() + kPatienceWithAdviser;
     ward->writers.erase(event.pid);
   } else if (is_opening) {
-    ward->held.push_back(std::move(file));
+    ward->held.push_back({std::move(file), event.pid});
   } else if ((event.mask & FAN_MODIFY) != 0) {
     open_swap(*ward);
   }
@@ -227,9 +255,10 @@ void Guard::lower_shield(Ward& ward) const {
 
 // Only the adviser raises memory.max again, since it must first record what the owner wrote there.
 bool Guard::awaits_adviser(const Ward& ward) const {
-  if (!agent_ || monotonic_now() >= ward.hold_until) {
-    return false;
-  }
+  return agent_ && monotonic_now() < ward.hold_until && has_owners_limit(ward);
+}
+
+bool Guard::has_owners_limit(const Ward& ward) {
   const std::optional<uint64_t> limit = ward.cgroup.limit();
   const std::optional<Record> record = load_record(ward.cgroup.folder());
   return limit && record &&
@@ -237,8 +266,20 @@ bool Guard::awaits_adviser(const Ward& ward) const {
           *limit < killing_limit_for(record->configured, total_limit(*record)));
 }
 
-void Guard::allow(const Fd& opened) const {
-  const fanotify_response response{opened.get(), FAN_ALLOW};
+// With no adviser to raise the limit, a busy container could die before the write has been undone.
+// So systemd is refused it. A runtime is not, since it would fail.
+void Guard::release_held(Ward& ward) const {
+  const bool is_exposed = has_owners_limit(ward);
+  for (const auto& [file, thread] : std::exchange(ward.held, {})) {
+    const bool refuses = is_exposed &&
+                         read_file(proc_path(thread, "comm")).value_or("") == "systemd\n" &&
+                         opens_to_write(thread);
+    answer(file, refuses ? FAN_DENY : FAN_ALLOW);
+  }
+}
+
+void Guard::answer(const Fd& opened, uint32_t verdict) const {
+  const fanotify_response response{opened.get(), verdict};
   (void)!::write(events_.get(), &response, sizeof response);
 }
 
@@ -268,7 +309,9 @@ Status run_guard(Fd agent, const Path& pid_file) {
   if (!events || ::timer_create(CLOCK_MONOTONIC, &resumption, &timer) < 0) {
     return errno_failure("guard the limits of containers with fanotify");
   }
-  move_to_root_cgroup();
+  if (host_has_cgroup_v2()) {
+    move_to_root_cgroup();
+  }
   (void)lock_all_memory();
   run_promptly(0);
   end_predecessor(pid_file);

@@ -10,6 +10,9 @@
 // The write of a limit also kills by itself, if it cannot reclaim enough. So a container that waits
 // is kept from the OOM killer until the adviser has raised that limit again.
 //
+// When the agent has gone, it thaws the containers that were frozen only to give their loans back.
+// On cgroup v1 that is all that it does.
+//
 // Readers pass through it too. So it is a process of its own, which waits for nothing, works while
 // the agent is paused, frozen or away, and resumes itself if it is stopped. Its death lets
 // everybody through. See journal/bug-836-lowering-the-limit-kills.md.

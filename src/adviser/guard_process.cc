@@ -16,8 +16,8 @@ constexpr Duration kRetryGuardAfter = 60s;  // Unless it was killed.
 
 }  // namespace
 
-GuardProcess::GuardProcess(const Path& agent_socket)
-    : is_of_use_(host_has_cgroup_v2()),
+GuardProcess::GuardProcess(const Path& agent_socket, bool lends_locally)
+    : is_of_use_(lends_locally || host_has_cgroup_v2()),
       program_(std::filesystem::read_symlink("/proc/self/exe")),
       pid_file_(agent_name(agent_socket) + ".guard") {}
 

@@ -7,10 +7,10 @@
 
 namespace spillway::adviser {
 
-// The agent's side of adviser/guard.h. It does nothing on cgroup v1. Calls must not overlap.
+// The agent's side of adviser/guard.h. Calls must not overlap.
 class GuardProcess {
  public:
-  explicit GuardProcess(const Path& agent_socket);
+  GuardProcess(const Path& agent_socket, bool lends_locally);
 
   // Starts the guard for these cgroups, if there are any and it does not run.
   void keep(const std::vector<Path>& containers);

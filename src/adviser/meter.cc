@@ -65,7 +65,7 @@ Usage Meter::usage() const {
           .evictable = parts.unlocked + parts.page_cache,
           .writeback = parts.writeback,
           .compressed = parts.compressed,
-          .unmapped_shared = minus_or_zero(parts.shared, parts.mapped_cache),
+          .unmapped_shared = static_cast<int64_t>(parts.shared - parts.mapped_cache),
           .droppable = given_back + caches,
           .in_transit = unmapped,
           .paged_in = parts.swapped_in,

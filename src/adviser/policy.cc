@@ -195,9 +195,10 @@ Verdict Policy::judge(const Allowance& allowance, const Observation& seen, Durat
   } else if (seen.now - *past_total_since_ >= kPastTotalConfirmedAfter) {
     return Verdict::kPastTotal;
   }
-  const bool nothing_can_leave =
-      seen.usage.writeback == 0 && seen.charges.resident > allowance.throttle_from() &&
-      seen.usage.evictable < seen.pinned + allowance.resident() - allowance.throttle_from();
+  const bool nothing_can_leave = seen.usage.writeback == 0 &&
+                                 seen.charges.resident > allowance.throttle_from() &&
+                                 usage.evictable + usage.compressed <
+                                     seen.pinned + allowance.resident() - allowance.throttle_from();
   return stuck >= kStuckForGood && nothing_can_leave ? Verdict::kCannotBePaged : Verdict::kLive;
 }
 

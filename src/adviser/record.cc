@@ -36,8 +36,8 @@ namespace adviser {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, agent, cgroup, name, pod, termination_log,
                                                 supervisor, sizes, swap_quota, original, configured,
                                                 imposed, imposed_before, loan, may_be_frozen,
-                                                size_at_shortage, is_let_go, stats, kill_reason,
-                                                killed_past_total)
+                                                is_frozen_for_loan, size_at_shortage, is_let_go,
+                                                stats, kill_reason, killed_past_total)
 
 namespace {
 

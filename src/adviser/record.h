@@ -32,7 +32,8 @@ struct Record {
   uint64_t imposed = 0;
   uint64_t imposed_before = 0;
   uint64_t loan = 0;
-  bool may_be_frozen = false;  // By a GrowthBrake.
+  bool may_be_frozen = false;       // By a GrowthBrake.
+  bool is_frozen_for_loan = false;  // And for nothing else. That ends with the agent.
   // What it needed when the host's swap became nearly full; zero while that has room.
   uint64_t size_at_shortage = 0;
   bool is_let_go = false;  // Of a released record: it is kept only to give the limit back.

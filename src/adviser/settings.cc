@@ -66,7 +66,8 @@ Settings settings_for(int cgroup_version, const SwapTerms& terms) {
     const uint64_t both =
         std::min(backstop_for(terms.allowance.total), resident + terms.swap_quota);
     // With 1 the kernel drops all page cache first. With 0 it would never swap.
-    return {{kSwappiness, terms.is_full ? "60" : "1"},
+    const char* when_open = terms.is_full ? "60" : "1";
+    return {{kSwappiness, terms.is_closed ? "0" : when_open},
             {kOomControl, "1"},
             {kMemoryAndSwapLimit, limit(std::max(both, terms.limit_in_force))}};
   }

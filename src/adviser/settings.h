@@ -31,6 +31,7 @@ struct SwapTerms {
   bool compressed_tier = false;
   bool is_full = false;  // See Advice.
   uint64_t least_swap_max = 0;
+  bool is_closed = false;  // On version 1: reclaim is to take only caches.
 };
 
 // Each as the kernel shows it. The names are the same whatever the terms.

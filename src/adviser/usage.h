@@ -26,8 +26,9 @@ struct Usage {
   uint64_t swapped = 0;    // And not resident.
   uint64_t evictable = 0;  // Resident, and neither locked nor the kernel's own.
   uint64_t writeback = 0;
-  uint64_t compressed = 0;       // Cgroup v2 only: what its pages in zswap take.
-  uint64_t unmapped_shared = 0;  // At least this much of its resident memfds and tmpfs files.
+  uint64_t compressed = 0;  // Cgroup v2 only: what its pages in zswap take.
+  // Its resident memfds and tmpfs files, less all that is mapped, of those or of other files.
+  int64_t unmapped_shared = 0;
   // Two resident parts of `needed`. The kernel drops the first when it wants room: what was given
   // back by MADV_FREE, and caches of names and inodes. Cgroup v1 cannot tell those from the
   // kernel's other memory, so there it has all of that.

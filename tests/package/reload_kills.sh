@@ -36,3 +36,20 @@ survives_without_agent() {
     fail "the job does not answer"
   fi
 }
+
+# Bug 965. Unlike a reload, this does not read the drop-in.
+busy_job_survives_changes_without_agent() {
+  start_host swap
+  systemd-run --quiet --unit job --property MemoryMax=64M --property MemorySwapMax=64M \
+    sh -c 'until [ -e /run/go ]; do sleep 0.2; done; exec dd if=/dev/zero of=/dev/null bs=200M'
+  systemd-run --quiet spillway attach --cgroup /sys/fs/cgroup/system.slice/job.service
+  eventually status_says '.containers != []'
+  touch /run/go
+  eventually status_says '.containers[0].swapped_bytes > 100e6'
+  systemctl kill --kill-whom main --signal STOP spillway
+  for round in {1..40}; do
+    systemctl set-property --runtime job MemorySwapMax=64M
+    expect_no_kill "in round $round"
+  done
+  systemctl is-active job || fail "the job has ended"
+}

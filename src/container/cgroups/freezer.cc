@@ -15,6 +15,9 @@ namespace spillway {
 namespace {
 
 constexpr int kMostListings = 16;
+// As cgroup_of() names their hierarchies.
+constexpr std::string_view kVersion1 = "freezer";
+constexpr std::string_view kVersion2;
 
 std::string freezer_name_for(const Cgroup& cgroup) {
   return fmt::format("spillway-frozen-{}", cgroup.id());
@@ -72,12 +75,14 @@ Status Freezer::freeze() {
   if (cgroup_.version() == 2) {
     return cgroup_.set_frozen(true);
   }
-  TRY(cgroup_of(::getpid(), "freezer"));
+  TRY(cgroup_of(::getpid(), kVersion1));
   pid_t tracer = 0;
   Status frozen;
   start_thread("freezer", [&] {
     tracer = ::gettid();
-    frozen = move_and_freeze();
+    if (!stays_mortal_ || root_of_cgroups(kVersion2).empty() || !move_and_freeze(kVersion2)) {
+      frozen = move_and_freeze(kVersion1);
+    }
   }).join();
   while (::tgkill(::getpid(), tracer, 0) == 0) {  // It lets go of its tracees last of all.
     std::this_thread::sleep_for(100us);
@@ -86,12 +91,12 @@ Status Freezer::freeze() {
 }
 
 // The first move takes the kernel as long as a program needs to fill the whole reserve.
-Status Freezer::move_and_freeze() {
+Status Freezer::move_and_freeze(std::string_view hierarchy) {
   const std::string name = freezer_name_for(cgroup_);
   std::set<pid_t> processes = interrupt_every_thread(cgroup_);
   for (int listing = 0; listing < 2; ++listing) {  // A fork may have been under way.
     for (const pid_t process : processes) {
-      const Result<Path> usual = cgroup_of(process, "freezer");
+      const Result<Path> usual = cgroup_of(process, hierarchy);
       if (!usual || usual->filename() == name) {
         continue;
       }
@@ -121,10 +126,14 @@ void Freezer::thaw() {
     return (void)cgroup_.set_frozen(false);
   }
   const std::string name = freezer_name_for(cgroup_);
+  const auto hierarchies =
+      stays_mortal_ ? std::vector{kVersion1, kVersion2} : std::vector{kVersion1};
   for (const pid_t process : cgroup_.processes()) {
     // The first thread may have been left out.
-    if (const Result<Path> found = cgroup_of(process, "freezer")) {
-      made_.insert(found->filename() == name ? *found : *found / name);
+    for (const std::string_view hierarchy : hierarchies) {
+      if (const Result<Path> found = cgroup_of(process, hierarchy)) {
+        made_.insert(found->filename() == name ? *found : *found / name);
+      }
     }
   }
   for (const Path& freezer : std::exchange(made_, {})) {

@@ -11,16 +11,20 @@ namespace spillway {
 // can thaw what another has frozen.
 class Freezer {
  public:
-  explicit Freezer(const Cgroup& cgroup) : cgroup_(cgroup) {}
+  // Version 1's freezer holds back even SIGKILL. With `stays_mortal` version 2's is used instead,
+  // where the host has mounted that beside it.
+  explicit Freezer(const Cgroup& cgroup, bool stays_mortal = false)
+      : cgroup_(cgroup), stays_mortal_(stays_mortal) {}
 
   // A call that has begun runs on, but its thread is frozen before it returns.
   Status freeze();
   void thaw();
 
  private:
-  Status move_and_freeze();
+  Status move_and_freeze(std::string_view hierarchy);
 
   const Cgroup& cgroup_;
+  const bool stays_mortal_;
   std::set<Path> made_;  // Those that have emptied cannot be found through their processes.
 };
 

@@ -1,0 +1,13 @@
+# Bug 1193: a job is lent more than it may page out, so its loan never comes back
+
+Status: fixed. Found by: an independent check of programs and containers.
+
+**How it showed.** A job with `--borrow-limit 8M --disk-limit 8M` uses 69 MiB of a loan. `reclaim` fails, 47 MiB stay overdue for good, and the job is frozen.
+
+**Cause.** `AdvisedContainer::loan` takes no account of `swap_quota`. The pager asks for no more than its disk limit.
+
+**Fix.** It is lent no more than those limits allow in swap, and what it holds on loan counts against them.
+
+**Cost.** It waits at that size even while the host could lend more.
+
+**Test.** `swap/test_loan_past_own_limits`.
