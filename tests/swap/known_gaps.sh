@@ -11,13 +11,48 @@ end_at_once() {
   reboot -n -f
 }
 
+has_filled_its_swap() (
+  [ $(($(cat "$cgroup/memory.memsw.limit_in_bytes") - $(cat "$cgroup/memory.memsw.usage_in_bytes"))) -lt $MIB ]
+)
+
+# Without rseq, or it could get SIGSEGV first.
 call_waits_without_an_agent() {
-  start_run --memory 16M --borrow-limit 8M --disk-limit 4M
+  export GLIBC_TUNABLES=glibc.pthread.rseq=0
+  start_run --memory 16M --borrow-limit 8M --disk-limit 4M 2>/tmp/said
   signal_agent STOP
   send "load 48"
-  within 30 has_ended || end_at_once
-  ends_with 139
-  bug_shows "it has got SIGSEGV"
+  await "has_filled_its_swap || has_ended"
+  within 10 has_ended || echo -1 >"$cgroup/memory.memsw.limit_in_bytes"
+  await has_answered
+  ! grep -E "read [0-9]+ bytes of|Bad address" /tmp/said || bug_shows "the call has failed"
+  perform check
+  end_at_once
+}
+
+# Reclaim gives up for another reason than in a burst of threads, and far more often.
+thread_waits_for_its_rseq_area() {
+  for round in $(seq 12); do
+    start_run --memory 16M --borrow-limit 8M --disk-limit 4M
+    signal_agent STOP
+    send "load 48"
+    await "has_filled_its_swap || has_ended"
+    within 3 has_ended || kill -KILL "$(cat "$cgroup/cgroup.procs")" || true
+    signal_agent CONT
+    status=0
+    wait "$job" || status=$?
+    [ $status != 139 ] || bug_shows "it has got SIGSEGV, in round $round"
+  done
+}
+
+waiting_container_keeps_to_its_limit_without_an_agent() {
+  hog_swap
+  start_run --memory 16M --total 96M
+  signal_agent STOP
+  for _ in $(seq 16); do
+    sh -c "$enter" "$cgroup" dd if=/dev/zero of=/dev/null bs=5M 3>&- &
+  done
+  ! within 60 '[ "$(cat "$cgroup/memory.current")" -gt $((32 * MIB)) ]' || bug_shows "it has twice its limit"
+  end_at_once
 }
 
 total_holds_without_an_agent() {
