@@ -6,6 +6,7 @@ Status: open. Found by: the fix of [bug 828](bug-828-reader-of-an-ended-jobs-fil
 
 **Cause.** The kernel charges a page that comes back for a removed cgroup to its reader, under any swap. Nothing can keep another program from removing an empty cgroup.
 
-**A possible fix,** not tried. Read such files in for a cgroup of the agent's. Nothing tells which files they are.
+**Attempts,** by hand. A child cgroup, or a mount on it, keeps the cgroup, but makes its owner's `rmdir` fail. To read the file once under `spillway run` does help: its pages
+then belong to that cgroup, which stays, and the next reader lived. But the agent cannot do that. Nothing tells which files they are, and [it must not open a job's files](bug-1191-files-held-open.md).
 
 **Test.** `reader_of_a_removed_cgroups_file_lives` in `tests/swap/open_bugs.sh`, an expected failure.

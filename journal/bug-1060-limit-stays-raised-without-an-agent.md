@@ -10,4 +10,4 @@ Status: fixed under `attach`. Found by: a check of promise W8.
 
 **What is left.** A container of the hook or of `attach_under` has no such process. Its runtime removes its cgroup, and the next agent restores its pod, or a cgroup that stays.
 
-**Test.** `test_it_does_so_after_the_agent_has_stopped` in `promises/test_swap_guests`.
+**Test.** `test_it_does_so_after_the_agent_has_stopped` in `promises/test_swap_guests`. `limit_comes_back_with_nobody_to_watch` in `swap/test_known_gaps` is an expected failure.

@@ -6,4 +6,6 @@ Status: open. Found by: the swap engine's authors, who gave it no number.
 
 **Cause.** Even at the lowest swappiness that can swap at all, the kernel takes a few such pages.
 
+**A failed attempt.** A swappiness of 0 until the container is full. With the agent paused, a job that outgrew its limit then had nothing in swap, and slept for want of memory, against W1.
+
 **Test.** `test_a_container_that_fits_pages_nothing_while_it_scans_a_file` in `swap/test_adviser`, an expected failure. It fails outright if half of the job's memory leaves.

@@ -17,4 +17,4 @@ It looks twice a second, and before it kills the container for its total. The li
 
 **Cost.** The cgroup's `memory.events` does not count that kill; the agent's log has it. With no agent, only the container's own stop holds such a runaway.
 
-**Tests.** `tests/swap/test_inner_ban_on_swap.py`.
+**Tests.** `tests/swap/test_inner_ban_on_swap.py`. `inner_limits_hold_without_an_agent` in `swap/test_known_gaps` is an expected failure.

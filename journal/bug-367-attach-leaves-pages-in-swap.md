@@ -10,4 +10,7 @@ Status: partly fixed. Found by: the promise check.
 
 **What is left.** Tmpfs files that no process has mapped, within that slack.
 
+**A failed attempt.** To let nothing pass. `attach` then refused five times of five to let go of a busy job that had no such file: the counts showed 40 to 328 KiB.
+To read the files in instead, it would have to search every tmpfs for them, and nothing tells whose page is in swap.
+
 **Test.** `attach_leaves_no_file_in_swap` in `swap/test_known_gaps`, an expected failure.

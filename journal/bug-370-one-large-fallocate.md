@@ -23,7 +23,8 @@ userfaultfd would have given (bug 1190). It kept deleted files alive (1191), and
 | Split the call | It needs a seccomp filter inside the container. |
 | Act on the kernel's notice of reclaim | Too late, by the source: one fruitless round of reclaim meets enough pages to fail the call. |
 
-**What remains.** It is a race. The call took 2 GiB a second here, and the adviser looks every 20 ms. With no agent it fails as before.
+**What remains.** It is a race. The call took 2 GiB a second here, and the adviser looks every 20 ms. With no agent it fails as before, and so does a real-time caller's.
+To look every millisecond did not end the race: under 16 MiB, in an emulated guest, one call of three failed, against two.
 
 **Tests.** `makes_one_fallocate_larger_than_its_limit` and `holds_the_limit_while_it_writes_a_tmpfs_file` in `tests/swap/waiting.sh`.
 Expected to fail: `holds_the_limit_through_one_large_fallocate` in `tests/swap/known_gaps.sh`, and `test_one_fallocate_can_be_larger_than_the_limit`, at 16 MiB.

@@ -4,7 +4,8 @@ Status: open. Found by: [an independent check of the swap engine](swap-engine-ch
 
 **How it shows.** Eight threads that fill 64 MiB under a limit of 16 died in 3 of 17 runs, and then 3 of 54. None of 55 did with `GLIBC_TUNABLES=glibc.pthread.rseq=0`.
 
-**Cause.** Probably the kernel's own write to a thread's rseq area, which cannot wait once reclaim has given up.
+**Cause.** The kernel's own write to a thread's rseq area, which cannot wait once reclaim has given up. A job whose own two limits are used up, with the agent paused, gets `SIGSEGV` too; without rseq, only its call fails.
 
-**Test.** `swap/test_bursting_threads`, an expected failure. It uses another program than the first find, and its one run of 100 jobs did not show the bug.
-`call_waits_without_an_agent` in `swap/test_known_gaps` gets `SIGSEGV` in some runs, with one thread, probably for the same cause.
+**A failed attempt.** No charge is refused if the limit stands at the total, but [then the limit does not hold](bug-365-calls-fail-when-swap-is-full.md).
+
+**Tests.** `thread_waits_for_its_rseq_area` in `swap/test_known_gaps`, an expected failure, has reclaim give up in that second way. `swap/test_bursting_threads` has the threads, and seldom shows it.

@@ -17,4 +17,8 @@ Version 1's rule was not taken over. It keeps a sixteenth of the swap free, so a
 **The reload.** Freezing alone failed: each thread still takes a huge page past the limit, and systemd's write of that limit killed a job that was 1.5 MiB over.
 So [the guard](bug-836-lowering-the-limit-kills.md) makes a waiting container immune to the OOM killer during such a write. That needs `CAP_SYS_RESOURCE`, and leaves a report in the kernel's log.
 
+**What is left.** While no agent runs, nobody freezes. Sixteen processes took twice their limit within a minute. The kernel has only the throttle and `memory.max`, and with that
+at the limit [the job is killed](no-page-can-leave.md#cgroup-v2). To have the guard freeze it was not tried.
+
 **Tests.** `waiting_container_keeps_to_its_limit`, `limit_can_be_written_while_it_waits` and `owners_pause_outlasts_the_wait` in `tests/swap/held_limits.sh`.
+`waiting_container_keeps_to_its_limit_without_an_agent` in `swap/test_known_gaps` is an expected failure.

@@ -8,6 +8,8 @@ Status: partly fixed. Found by: an independent check of containers.
 
 **Fix.** The adviser keeps a list of raised pods, and tries again every two seconds. A new agent fills the list from the cgroups, which fixes bug 462 too.
 
-**What is left.** Nothing pages what ended containers have left, so until those files go the pod is past its limit. That was not tried.
+**What is left.** Nothing pages what ended containers have left, so until those files go the pod is past its limit.
+
+**A failed attempt,** by hand. Reclaim from the pod does page those files out: it then held 100 KiB. But their cgroup has gone, so the pod's next container that read them [was killed](bug-1021-file-of-a-removed-cgroup.md).
 
 **Tests.** `pod_has_its_limit_back_once_it_is_emptied` in `tests/swap/owners_limits.sh`.

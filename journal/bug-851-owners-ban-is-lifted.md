@@ -10,4 +10,6 @@ Status: fixed while an agent runs. Found by: an independent check of containers.
 
 **What is left.** A ban goes unnoticed while no agent runs, and for a quarter of a second after the fence has closed that cgroup again.
 
+**A failed attempt,** by hand. To tell a write by the file's time. That changes for a shell's `>`, which truncates, but not for a plain write.
+
 **Test.** `tests/swap/test_owners_ban.py`; `owners_ban_stays_without_an_agent` in `tests/swap/open_bugs.sh` is an expected failure.

@@ -153,6 +153,7 @@ no_container_takes_all_of_the_swap() {
   end_at_once
 }
 
+# loan_is_called_when_the_agent_stops SIGNAL
 loan_is_called_when_the_agent_stops() {
   start_run --memory 16M
   perform "grow 8"
@@ -160,9 +161,42 @@ loan_is_called_when_the_agent_stops() {
   perform "grow 32" check
   has_a_loan() { [ "$(cat "$cgroup/memory.current")" -gt $((24 * MIB)) ]; }
   has_a_loan || fail "it uses no loan"
-  signal_agent TERM
+  signal_agent "$1"
   within 30 "! has_a_loan" || bug_shows "it keeps its loan"
   perform check
+  end_at_once
+}
+
+limit_comes_back_with_nobody_to_watch() {
+  cgroup=$top/attached
+  mkdir "$cgroup"
+  echo 16M >"$cgroup/$limit_file"
+  start_puppet sh -c "$enter" "$cgroup"
+  spillway attach --cgroup "$cgroup" --total 48M 3>&- &
+  attach=$!
+  await "is_held_to 16"
+  kill -KILL $attach
+  signal_agent KILL
+  spillway swap off
+  ends_with 0
+  within 10 "has_limit 16" && end_at_once
+  has_limit 48 || fail "its limit is $(cat "$cgroup/$limit_file")"
+  bug_shows "it keeps its total as its limit"
+}
+
+inner_limits_hold_without_an_agent() {
+  cgroup=$top/outer
+  mkdir -p "$cgroup/worker"
+  echo +memory >"$cgroup/cgroup.subtree_control"
+  echo 128M >"$cgroup/memory.max"
+  echo 20M | tee "$cgroup/worker/memory.max" >"$cgroup/worker/memory.swap.max"
+  start_puppet sh -c "$enter" "$cgroup/worker"
+  spillway attach --cgroup "$cgroup" --memory 32M 3>&- &
+  await "is_held_to 32"
+  signal_agent STOP
+  send "grow 60"
+  await has_answered
+  has_ended || bug_shows "it has passed its own limits"
   end_at_once
 }
 

@@ -10,6 +10,8 @@ from swap.scene import BUG_SHOWS
 
 pytestmark = [pytest.mark.guest, pytest.mark.long]
 
+LOANS = 'lend_locally = "128M"\nloan_return_rate = "200M"'
+
 
 def bug(number, kernel, check, settings=""):
     """With None for settings, the check starts its own cluster."""
@@ -24,7 +26,10 @@ def fixed(number, kernel, check, settings=""):
 @pytest.mark.parametrize("kernel, check, settings", [
     fixed(369, "6.12", "first_container_is_paged_once_the_agent_answers", None),
     fixed(1063, "6.12", "pinning_more_than_the_limit_ends_in_a_kill"),
-    fixed(1065, "6.12", "loan_is_called_when_the_agent_stops", 'lend_locally = "128M"\nloan_return_rate = "200M"'),
+    fixed(1065, "6.12", "loan_is_called_when_the_agent_stops TERM", LOANS),
+    bug(1065, "6.12", "loan_is_called_when_the_agent_stops KILL", LOANS),
+    bug(1060, "6.12", "limit_comes_back_with_nobody_to_watch"),
+    bug(1100, "6.12", "inner_limits_hold_without_an_agent"),
     bug(365, "6.1", "call_waits_without_an_agent"),
     bug(440, "6.1", "thread_waits_for_its_rseq_area"),
     bug(838, "6.12", "waiting_container_keeps_to_its_limit_without_an_agent", 'swap_size = "64M"'),
