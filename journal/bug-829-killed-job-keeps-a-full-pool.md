@@ -12,6 +12,6 @@ It needs no agent, and serves processes that are in no container too.
 **Not chosen:** `process_mrelease`, which frees no shared memory, and no room unless the kernel can be swept.
 
 **Cost.** While writes stand still, the state of every thread on the host is read twice a second. All of an area's writes fail, not only that job's. On cgroup v1
-that can fail a system call of another waiting container, so there it is done only for writes that lack room. Behind silent donors, a killed job on v1 still waits for them.
+that can fail a system call of another waiting container, if it lasts: see [bug 830](bug-830-ending-container-blocks-all-cgroups.md).
 
-**Tests.** `test_a_job_that_is_killed_in_a_full_pool_ends`, and `WriteGateTest.WritesThatAreOnlyLateGiveWayToAnEndingWhereThatIsHarmless`.
+**Tests.** `test_a_job_that_is_killed_in_a_full_pool_ends`, and `WriteGateTest.WritesThatAreOnlyLateGiveWayToAnEnding`.

@@ -4,7 +4,6 @@
 
 #include <csignal>
 
-#include "container/cgroups/hierarchy.h"
 #include "container/procfs.h"
 #include "os/pidfd.h"
 #include "os/threads.h"
@@ -50,9 +49,6 @@ void take_memory_from(pid_t process) {
 }  // namespace
 
 void start_freeing_stuck_endings(WriteTerms& terms) {
-  const bool is_version2 =
-      ::access((root_of_cgroups("memory") / "cgroup.controllers").c_str(), F_OK) == 0;
-  terms.failures_are_harmless = is_version2;
   start_thread("stuck-endings", [&terms] {
     const sched_param ordinary{};
     ::pthread_setschedparam(::pthread_self(), SCHED_OTHER, &ordinary);

@@ -70,8 +70,7 @@ void WriteGate::check_patience() {
     return;
   }
   const Duration waited = clock_.now() - last_progress_;
-  const bool may_give_way =
-      waited >= kPatienceOfAnEnding && (terms_.failures_are_harmless || pages_.lacks_room());
+  const bool may_give_way = waited >= kPatienceOfAnEnding;
   if (may_give_way) {
     terms_.have_stood_still = true;
   }

@@ -14,10 +14,8 @@ struct WriteTerms {
   std::atomic<uint64_t> window = UINT64_MAX;
   // An area's writes fail once none of them has ended for this long.
   std::atomic<Duration> patience = Duration::max();
-  // Writes that have stood still for a second fail for its sake, if they lack room or if failures
-  // are harmless. They are not on cgroup v1, where they can fail other containers' system calls.
+  // Writes that have stood still for a second fail for its sake.
   std::atomic<bool> an_ending_is_stuck = false;
-  std::atomic<bool> failures_are_harmless = false;
 
   std::atomic<bool> have_stood_still = false;  // In that way. Its reader clears it.
   std::atomic<uint64_t> written_bytes = 0;

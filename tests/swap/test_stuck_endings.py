@@ -2,7 +2,6 @@
 
 import pytest
 
-from harness.checks import KnownFailure, known_failure_if
 from swap.guests import run_checks
 
 pytestmark = pytest.mark.guest
@@ -72,8 +71,7 @@ def test_a_killed_reader_fails_no_writes():
 
 @pytest.mark.long
 @pytest.mark.parametrize("obstacle, lend", [
-    pytest.param("kill -STOP $(cat /var/tmp/cluster/host[1-9]/agent.pid)", "256M", id="silent_donors", marks=pytest.mark.xfail(
-        raises=KnownFailure, reason="bug 830: on cgroup v1 only writes that lack room give way")),
+    pytest.param("kill -STOP $(cat /var/tmp/cluster/host[1-9]/agent.pid)", "256M", id="silent_donors"),
     pytest.param("await \"spillway status | grep -q 'waiting for room' || ! sleep 1\"", "32M", id="full_pool")])
 def test_a_killed_job_ends_within_30_seconds_on_cgroup_v1(obstacle, lend):
     commands = """
@@ -91,5 +89,4 @@ def test_a_killed_job_ends_within_30_seconds_on_cgroup_v1(obstacle, lend):
         echo "script ended with status $verdict"; reboot -n -f
     """
     status = run_checks("adviser.sh", commands, "6.1", ["nbd"], cluster=[*NO_DISK, "--lend", lend], processors=2)
-    known_failure_if(status == 3)
     assert status == 0

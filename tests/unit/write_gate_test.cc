@@ -52,13 +52,10 @@ TEST_F(WriteGateTest, SlowWritesKeepToTheWindowAndDoNotFail) {
 }
 
 // Bugs 829 and 830.
-TEST_F(WriteGateTest, WritesThatAreOnlyLateGiveWayToAnEndingWhereThatIsHarmless) {
-  terms.an_ending_is_stuck = true;
+TEST_F(WriteGateTest, WritesThatAreOnlyLateGiveWayToAnEnding) {
   write_pages(10);
-  run_for(10s);
+  run_for(900ms);
   EXPECT_FALSE(terms.have_stood_still);
-  terms.an_ending_is_stuck = false;
-  terms.failures_are_harmless = true;
   run_for(10s);
   EXPECT_TRUE(terms.have_stood_still);
   write_pages(1);
