@@ -59,3 +59,22 @@ a_full_pool_is_renewed_without_an_agent() {
   finish_sifting
   exit "$verdict"
 }
+
+# Bug 444. Only a renewal that has begun, and is too slow, is excused.
+a_container_ends_beside_one_that_pages_hard() {
+  start_checker survivor churn anonymous 40 contained survivor &
+  local starter=$!
+  start_checker victim hold anonymous 64 contained victim
+  wait $starter
+  kill_victim
+  sleep 30
+  note_if_many_are_dead
+  if [ "$verdict" != 0 ] && ! has_logged 'were renewed'; then
+    has_logged 'renewing the swap areas' || fail "no renewal has begun"
+    verdict=3
+  else
+    verdict=0 # Any that are dead now are the survivor's own.
+  fi
+  finish_checker survivor 0
+  exit $verdict
+}

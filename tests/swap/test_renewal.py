@@ -9,11 +9,11 @@ from swap.scene import BUG_SHOWS
 pytestmark = [pytest.mark.guest, pytest.mark.timeout(660)]
 
 
-def play(scene, kernel="6.12", lend="256M"):
+def play(scene, kernel="6.12", lend="256M", processors=2, **options):
     commands = "".join((HERE / name).read_text() for name in ("unswept.sh", "renewal.sh")) + scene
     cluster = ["--slab", "256K", "--lend", lend, "--delay-us", "0", "--set", 'engine="swap"\ndisk_limit="0"']
     status = run_checks("sweep.sh", commands, kernel, ["nbd" if kernel == "6.1" else "ublk"],
-                        processors=2, seconds=600, cluster=cluster)
+                        processors=processors, seconds=600, cluster=cluster, **options)
     known_failure_if(status == BUG_SHOWS)
     assert status == 0
 
@@ -41,10 +41,16 @@ def test_a_full_pool_is_renewed_while_the_agent_is_paused():
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=KnownFailure, reason="bugs 360 and 444: a renewal moves every live page")
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 360: a renewal moves every live page")
 def test_dead_pages_leave_a_slow_host_within_30_seconds():
     commands = (HERE / "unswept.sh").read_text() + "kill_one_of_two anonymous true; conclude"
     status = run_checks("sweep.sh", commands, "6.12", ["ublk"], processors=1, instruction_ns=8, seconds=600,
                         cluster=["--slab", "256K", "--delay-us", "0", "--set", 'engine="swap"'])
     known_failure_if(status == FELL_BEHIND)
     assert status == 0
+
+
+@pytest.mark.long
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 444: swapoff reads one page at a time")
+def test_dead_pages_leave_within_30_seconds_beside_a_small_busy_survivor():
+    play("a_container_ends_beside_one_that_pages_hard", processors=1, instruction_ns=4)
