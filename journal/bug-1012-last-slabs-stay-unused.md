@@ -11,4 +11,7 @@ Status: partly fixed. Found by: an independent check of the fix of [bug 842](bug
 **What is left.** If every degraded stripe holds more than one slab of pages, writes wait as before. With five donors, that is one stripe of copies early.
 To give the slabs up when the donor refuses connections was considered. But so does one whose agent restarts, and the volume would then stay as copies for good, at half its capacity.
 
+**Tried: keeping no last slabs,** since a volume can now make them anew. Writes then go on in the expected failure, but all 48 cases of `Recoding` fail: one pause brings bug 842 back. It was not kept.
+A donor that is dead cannot be told from one that is paused, so one of the two has to wait, and this one ends when the donor returns.
+
 **Test.** `test_writes_go_on_in_the_last_slabs_after_a_donors_death`, whose case with a fuller stripe is expected to fail, and `LastSlabs` in `recoding_test.cc`.

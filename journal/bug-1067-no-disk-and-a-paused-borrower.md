@@ -6,6 +6,9 @@ Status: open. Found by: [a reading of the promises](weakened-promises.md).
 
 **Cause.** Only the borrower can move its pages. The donor used to drop them, which was bug 20.
 
-**Why it is not fixed.** The donor cannot know that another copy survives: the other holder may have died, or be reclaiming too. So B1 forbids dropping. Handing slabs to another donor would need a new protocol, and was not tried.
+**Why no fix is possible.** F1 lets all donors reclaim at once, while the borrower's host is paused. If they have no disks, the pages' only bytes are in memory that B3 wants back, and nothing else can take them. So either B3 or F9 must yield.
+Nor can a lone donor drop its copy. While it is cut off, it cannot tell whether the other holder has died, which B1 allows.
+
+**Not tried.** Handing slabs to another donor would help where one has room and can be reached. It needs a new protocol.
 
 **Test.** `promises/test_donors_gaps`, an expected failure.

@@ -10,4 +10,7 @@ Status: partly fixed. Found by: an independent tester of the fixes, before any r
 
 **What is left.** A read or trim behind that write, on the same connection, waits with it. Bounded memory, no failed write and no waiting read cannot all be had on one stream.
 
+**Why no fix is possible.** On one stream, a read's header can be reached only by taking every byte before it. A client may put any number of writes there, whose bytes cannot be compressed or asked for again.
+With the pool and the disk full, the device can keep only a bounded amount of them, so it must lose some to get further. It may not acknowledge those (B1), and to fail them was this bug (B4).
+
 **Tests.** `test_writes_that_are_too_many_to_keep_wait_and_none_fails` fails without the fix. `test_a_read_passes_writes_that_are_too_many_to_keep` is expected to fail.

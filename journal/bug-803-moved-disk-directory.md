@@ -18,4 +18,10 @@ To put them back at their old path would spoil an `ln -s` or a mount that follow
 
 **What is left.** A kill before that copy has ended, or a parent directory with no room or no right to write. The bytes then have no name, and the loss is visible.
 
+**Why only a second name could help.** The volume cannot tell the reads of `mv` from those of a backup, so it acknowledges writes that the copy lacks. Once the file is deleted and the volume killed, those bytes are nowhere.
+
+**Tried: hard links beside the directory,** made by hand for a running device. They did save every page from a kill at once. But they cannot be made where `disk_directory` is a mount point (`EXDEV`).
+And when the volume had ended, its 32 MiB stayed taken. An agent could tidy up beside its own directory, but not beside one that has been moved away, and ac820ce not at all.
+So each host would get a second folder in `/var/lib` that can leak up to `disk_limit`, to guard against deleting the only copy of pages. It was not built.
+
 **Test.** `device/test_moved_disk.py` fails without the fix. Its case of a kill at once is expected to fail.

@@ -12,4 +12,10 @@ A key that only operators have would keep the one command, but is one more secre
 
 **Cost.** For a host that is gone, `forget` must be run on each donor that holds its slabs. It names them. Hosts behind one NAT still count as one.
 
-**Test.** `test_another_hosts_secret_deletes_nothing` fails without the fix. `test_nor_does_one_that_shares_the_volumes_address` is expected to fail.
+**Tried: asking for the volume's key too.** A caller at its address was obeyed only once its death had been attested, which takes the credential. That does keep out a host behind the same NAT.
+But with the donors made to count as other hosts, four tests of `forget` failed, among them `--dead-only` after a donor's disk was rolled back. Such slabs could then be freed by no command while that host's agent runs. It was not kept.
+
+**Why no fix keeps M11.** A host that has lost its records, or a machine that has replaced it, has nothing but the cluster's secret and the address. M11 says that donors obey it. A hostile host behind the same NAT has both, and sends the same bytes.
+To tell them apart takes a key for each host or operator, and so a new protocol and a new secret to hand out.
+
+**Test.** `test_another_hosts_secret_deletes_nothing` fails without the fix. `test_nor_does_one_that_shares_the_volumes_address` is expected to fail. At first it could not have passed, since its caller was also obeyed as the donor's own host.

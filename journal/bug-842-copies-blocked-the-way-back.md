@@ -19,4 +19,7 @@ as in [bug 362](bug-362-no-repair-in-a-full-pool.md). `LastSlabs.AreMadeAnewIfAn
 **Left.** That takes six free slabs in the whole pool. Where another volume leaves fewer, some pages stay as copies. `device/test_recoding` shows that, as an expected failure.
 To drop a third copy for a while would make the room, but two losses could then take pages.
 
+**Tried: handing on copies with fewer slabs free.** The test's pages still stayed as copies. Handing one on leaves the number of free slabs as it was, and a coded stripe needs six at once.
+What is left to try is to make four stripes of copies into one coded stripe where they lie, with two new slabs. That must swap five state files at once, and was not built. No page is less safe meanwhile.
+
 **Test.** `recoding_test.cc`, whose 48 cases all fail without the fix. The check's case held, once.

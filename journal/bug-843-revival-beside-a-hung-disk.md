@@ -1,6 +1,6 @@
 # Bug 843: A volume could not be revived while its local disk hung
 
-Status: fixed for `spillway device`. Found by: an independent check of the core.
+Status: partly fixed. Found by: an independent check of the core.
 
 **How it showed.** A write hung on local disk, the volume went round it, and the device was killed. The next one gave up with "another process is using", though donors had every page.
 
@@ -15,4 +15,4 @@ A robust mutex in the state was rejected. A build that does not know it could be
 
 **What is left.** The old process must be in sight, in the same PID namespace. The swap server's takeover still waits for the disk: [bug 1051](bug-1051-server-beside-a-hung-disk.md).
 
-**Test.** `test_a_write_that_hangs_there_holds_up_no_revival` fails without the fix.
+**Test.** `test_a_write_that_hangs_there_holds_up_no_revival` fails without the fix. `test_nor_one_in_another_pid_namespace` is expected to fail.

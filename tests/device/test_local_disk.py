@@ -7,7 +7,7 @@ import struct
 import pytest
 
 from harness import MIB, PAGE, wait_until
-from harness.checks import assert_same, needs_root
+from harness.checks import KnownFailure, assert_same, known_failure_if, needs_root
 from harness.program import spillway
 
 SIZE = 8 * MIB
@@ -90,6 +90,29 @@ def test_a_write_that_hangs_there_holds_up_no_revival(cluster, state, start_devi
     finally:
         device.kill()  # Closing would wait for the disk.
     assert hung.process.poll() is None
+
+
+@needs_root
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 843: the hung process is out of sight")
+def test_nor_one_in_another_pid_namespace(cluster, state, start_device, freezable_disk):
+    freeze = freezable_disk(cluster[0])
+    hung = start_device(cluster[0], MIB // 2, state=state)
+    data = hung.fill()
+    freeze()
+    client = hung.connect()
+    client.aio_pwrite(data[:4 * PAGE], 0)
+    wait_until(lambda: "local disk does not answer" in hung.log.read_text(), "the write hangs")
+    hung.process.kill()
+    try:
+        device = start_device(cluster[0], MIB // 2, state=state,
+                              wrapper=["unshare", "--pid", "--kill-child", "--mount-proc"])
+    except RuntimeError as refusal:
+        known_failure_if("another process is using" in str(refusal))
+        raise
+    try:
+        assert_same(device.read(), data)
+    finally:
+        device.kill()
 
 
 @needs_root

@@ -188,7 +188,8 @@ def test_another_hosts_secret_deletes_nothing(cluster, paused_device, is_obeyed)
 
 
 @pytest.mark.xfail(raises=KnownFailure, reason="bug 814: hosts behind one NAT count as one")
-def test_nor_does_one_that_shares_the_volumes_address(cluster, is_obeyed):
+def test_nor_does_one_that_shares_the_volumes_address(cluster, is_obeyed, start_device):
+    start_device(cluster[0], SIZE).fill()  # Or that address would be obeyed as the donor's own.
     known_failure_if(is_obeyed(cluster[1], "127.0.0.1"))
 
 
