@@ -27,4 +27,7 @@ Fewer moves in flight did not help (32.0 on 100 hosts), nor, earlier, decoding f
 three cores it took about 50 s, at a steady 3 MiB/s with no pause and no warning in an agent's log, so it looks like lack of processor time and not a wait. Only a reclaim has real-time priority; a repair is not
 given it, since that would take the processors from the host's own jobs for as long as it lasts.
 
+**Tried: real-time priority for the borrowers** during that repair, given with `chrt`. It took 41 s, against 15 s without, in one run each on a shared machine, and the busy loops kept 61% of the processors instead of 76%.
+The donors, which do the other half of the work, were left as they are. It was not kept.
+
 **Tests.** `test_a_code_is_repaired_in_time_when_a_tenth_of_the_donors_reclaim` was expected to fail, and now passes. `test_a_repair_keeps_its_time_on_starved_processors` is still expected to fail, though it passed in one run on 3e744d5. Both are in `make test-long`.

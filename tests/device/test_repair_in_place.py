@@ -61,6 +61,7 @@ def test_so_does_another_in_place_of_one_that_stays_away(full):
     assert_same(start().read(), data)
 
 
+@pytest.mark.idle
 @pytest.mark.parametrize("victim_is", ["back and empty", pytest.param("dead", marks=pytest.mark.xfail(
     raises=KnownFailure, reason="bug 1150: a merger would give up copies that may return"))])
 def test_two_sparse_stripes_make_room_for_each_others_repair(start_cluster, start_device, victim_is):
