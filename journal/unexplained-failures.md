@@ -30,6 +30,9 @@ bugs. "Not tried" means that there was no cheap way to. The runs were on ad799a6
 On that commit it passed 285 whole runs and 289 starts, on crowded cores or with cores taken away for up to 120 ms. With pager and watchdog paused at random, `fork` failed with `ENOMEM` in 1 run of 16,
 which is [bug 49](bug-49-paused-pager-fails-calls.md). The same CI run met [bug 1014](bug-1014-sleeper-cannot-be-attached-to.md), which would also do. No run counted wrongly. A test run now repeats each failure's gist at its end.
 
+Reading the code then found [bug 1140](bug-1140-child-of-a-slow-fork-read-zeros.md), which gives wrong bytes, and is fixed. The hazard begins with just what that needs: threads fork while the first child drives the container
+to its limit. It would take a fork that got no processor for as long as the attach and the search of the host. With the output lost, nothing shows that it was this one.
+
 ## Swap, KSM and small huge pages
 
 The guest was Linux 6.12.124 with four processors. It had a swap file that the container was made to use, KSM for all of the program's memory, huge pages of every size from 16 KiB, and

@@ -23,6 +23,7 @@ constexpr int kRetriesPerAge = 4;
 constexpr Duration kReportFailureAfter = 2s;
 // A process that cannot be stopped may be waiting for one that is throttled, or for memory.
 constexpr Duration kGiveUpReserveAfter = 10s;
+constexpr const char* kCouldNotStop = "a process could not be stopped to register it";
 
 // These can pin a page only to read it, for as long as they like, and must see later writes to it.
 // Write protection does not stop that, so a page could be pinned just before it is punched out.
@@ -197,8 +198,24 @@ void SharedRegistrar::note_failure(uint64_t inode, Obstacle obstacle, const Erro
   }
 }
 
+// No search of the host finds the child of a fork that is still under way.
+void SharedRegistrar::await_unheard_forks(
+    const std::function<bool(uint64_t inode)>& is_in_question) const {
+  for (const SpaceRegistry::Pointer& space : spaces_.all()) {
+    ProcessHandle& process = space->process();
+    const auto view = process.may_have_unheard_fork ? process.lasting_view() : nullptr;
+    if (view &&
+        std::ranges::any_of(view->anonymous_shared_mappings(), is_in_question,
+                            &Mapping::shared_inode) &&
+        process.stop_threads().wait_until_quiet(kRegistrationPatience)) {
+      process.may_have_unheard_fork = false;
+    }
+  }
+}
+
 Status SharedRegistrar::check_sharer(pid_t process, pid_t thread) const {
-  if (!spaces_.identify(thread)) {
+  const SpaceRegistry::Pointer space = spaces_.identify(thread);
+  if (!space) {
     return failure("process {} maps it too, and is outside the container or cannot be attached to",
                    process);
   }
@@ -208,7 +225,7 @@ Status SharedRegistrar::check_sharer(pid_t process, pid_t thread) const {
                      process, device);
     }
   }
-  return {};
+  return space->process().may_have_unheard_fork ? Error{EBUSY, kCouldNotStop} : Status();
 }
 
 // An object that has been added has passed this, and all who have come to map it since are paged.
@@ -224,13 +241,16 @@ void SharedRegistrar::leave_out_those_shared_with_strangers(std::set<uint64_t>& 
     for (const Mapping& mapping : safe ? std::span<const Mapping>() : mappings) {
       if (is_in_question(mapping.shared_inode)) {
         inodes.erase(mapping.shared_inode);
-        note_failure(mapping.shared_inode, Obstacle::kLasting, safe.error());
+        note_failure(mapping.shared_inode,
+                     safe.error().code == EBUSY ? Obstacle::kBusyProcess : Obstacle::kLasting,
+                     safe.error());
       }
     }
   };
   if (std::ranges::none_of(inodes, is_in_question)) {
     return;
   }
+  await_unheard_forks(is_in_question);
   if (const Status searched = visit_sharers_on_host(cgroup_, visit); !searched) {
     for (const uint64_t inode : std::set(inodes)) {
       if (is_in_question(inode)) {
@@ -318,8 +338,7 @@ void SharedRegistrar::register_new_objects() {
       });
   for (auto& [inode, detector] : detectors) {
     if (!registered) {
-      note_failure(inode, Obstacle::kBusyProcess,
-                   failure("a process could not be stopped to register it"));
+      note_failure(inode, Obstacle::kBusyProcess, Error{EBUSY, kCouldNotStop});
     } else if (const Status made = make_evictable(*objects_.find(inode), std::move(detector))) {
       candidates_.erase(inode);
     } else {

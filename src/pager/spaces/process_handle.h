@@ -67,6 +67,8 @@ class ProcessHandle {
   bool container_has(pid_t process) const;
   // Whether another process has been seen in this memory, and may have died since the last audit.
   std::atomic<bool> may_have_sharer = false;
+  // A fork that began before the pager attached sends no event, and its child may not be there yet.
+  std::atomic<bool> may_have_unheard_fork = false;
   // As of when it got its helper. See last_exits.h.
   std::atomic<Duration> time_of_earlier_threads{};
 

@@ -60,6 +60,7 @@ SpaceRegistry::Pointer SpaceRegistry::make(UffdHandles handles, PageMap map) {
 
 SpaceRegistry::Pointer SpaceRegistry::add_new(UffdHandles handles) {
   Pointer space = make(std::move(handles), PageMap(slots_));
+  space->process().may_have_unheard_fork = true;
   add(space);
   return space;
 }

@@ -1,0 +1,60 @@
+// A fork that began before the pager attached makes a child of which no event tells.
+
+#include <fcntl.h>
+#include <linux/userfaultfd.h>
+#include <poll.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "hazards/hazard.h"
+
+namespace programs {
+namespace {
+
+void spill_other_memory() {
+  const Pages pressure = spilled();
+  SYS(munmap(pressure.at(0), pressure.bytes()));
+}
+
+// A userfaultfd of its own holds the fork up once that has copied the memory, as a crowded host
+// can.
+HAZARD(shared_memory_has_a_child_that_was_being_forked_as_paging_began) {
+  const int turnstile = own_userfaultfd(UFFD_FEATURE_EVENT_FORK);
+  const Pipe copied;
+  const pid_t keeper = in_child([&] {
+    pollfd fork{.fd = turnstile, .events = POLLIN};
+    SYS(poll(&fork, 1, -1));
+    copied.post();
+    std::this_thread::sleep_for(std::chrono::seconds(2));
+    uffd_msg event;
+    SYS(syscall(SYS_read, turnstile, &event, sizeof event));
+  });
+  Pages shared = Pages::map(limit_pages() / 8, kAnonymousShared);
+  shared.write_all();
+  register_page(turnstile, reinterpret_cast<uintptr_t>(Pages::map(1, kAnonymousShared).at(0)));
+  Pages pressure = Pages::map(oversize_pages());  // During the fork, malloc() would wait.
+  const Pipe born;
+  const Pipe pressed;
+  const std::jthread forker([&] {
+    join_child(in_child([&] {
+      SYS(open("/proc/self/pagemap", O_RDONLY));  // So that the pager does not attach to it.
+      born.post();
+      pressed.await();
+      shared.check_all();
+    }));
+  });
+  copied.await();
+  pressure.write_all();
+  born.await();
+  for (int round = 0; round < 4 && shared.pages_out() == 0; ++round) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(400));
+    spill_other_memory();
+  }
+  pressed.post();
+  join_child(keeper);
+}
+
+}  // namespace
+}  // namespace programs
