@@ -161,12 +161,12 @@ def test_so_is_one_that_begins_just_before_a_stop_whose_pager_is_then_paused(doo
     puppet.do("pagemap", "check")  # From now on, it is stopped whenever pages leave.
     trigger.touch()
     puppet.send("check\n" * 20)
-    wait_until(lambda: process.state(container.pager.pid) == "T", "the pager is paused", 60)
+    wait_until(lambda: any(tmp_path.glob("core*")), "the kernel has begun the core", 60)
     wait_until(lambda: process.state(puppet.pid) in (None, "t", "Z"), "the kernel has ended the core", 60)
     container.pager.send_signal(signal.SIGCONT)
     container.finish()
-    if gdb_warns_of(tmp_path / "copy"):
-        pytest.xfail("bug 30: a thread has one tracer, and that did not ask to hold its exit")
+    assert not trigger.exists()
+    assert not gdb_warns_of(tmp_path / "copy")
     assert (tmp_path / "core").stat().st_blocks * 512 >= 96 * MIB
 
 

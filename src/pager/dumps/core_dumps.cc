@@ -140,7 +140,7 @@ void CoreDumps::consider(const Notice& notice) {
 void CoreDumps::start_repair(std::function<void()> repair) {
   repairs_.remove_if(
       [](const auto& earlier) { return earlier.wait_for(0s) == std::future_status::ready; });
-  repairs_.push_back(start_task("core-repair", std::move(repair)));
+  repairs_.push_back(start_task(kDumpHolder, std::move(repair)));
 }
 
 // The pager itself may be tracing the thread, as when the crash comes in a burst of growth. The

@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <fstream>
+#include <mutex>
 #include <string>
 #include <thread>
 
@@ -37,7 +38,8 @@ long intercept(long number, long a, long b, long c, long d, long e, long f) {
   const bool seizes = number == SYS_ptrace && static_cast<int>(a) == PTRACE_SEIZE;
   const auto thread = static_cast<pid_t>(b);
   if (seizes && d == PTRACE_O_TRACEEXIT) {  // Whoever would hold the dump comes second.
-    await_end_of(thread, "TracerPid:\t0\n");
+    static std::once_flag first_try;
+    std::call_once(first_try, await_end_of, thread, "TracerPid:\t0\n");
   } else if (seizes && std::remove(std::getenv("STALL_TRIGGER")) == 0) {
     kill(thread, SIGABRT);
     await_end_of(thread, "CoreDumping:\t0\n");

@@ -19,6 +19,9 @@ struct HeldDump {
   time_t written_at = 0;
 };
 
+// The name of each thread of the pager's that holds a dump.
+constexpr const char* kDumpHolder = "core-repair";
+
 // False if the thread has gone, or somebody else traces it.
 bool seize_dying_thread(pid_t thread);
 // Waits for the kernel to finish. Nothing if it wrote no core, or the thread was seized too late.

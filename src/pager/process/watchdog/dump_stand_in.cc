@@ -4,11 +4,44 @@
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 
+#include <csignal>
+#include <thread>
+
+#include "base/clock.h"
+#include "container/procfs.h"
+#include "container/ptrace_calls.h"
 #include "os/descriptors.h"
+#include "os/pidfd.h"
 #include "os/threads.h"
 #include "pager/process/dumps/dump_notices.h"
 
 namespace spillway {
+namespace {
+
+constexpr Duration kPauseBetweenSeizures = 200us;
+
+bool is_in_a_stop_of(pid_t pager, pid_t thread) {
+  const auto tracer = static_cast<pid_t>(status_number(thread, "TracerPid"));
+  return tracer != 0 && ::tgkill(pager, tracer, 0) == 0 && !has_exited(thread) &&
+         !read_file(proc_path(tracer, "comm")).value_or("").starts_with(kDumpHolder);
+}
+
+// A thread has one tracer, and a stop does not hold its exit. Only the pager can end that stop, so
+// it must run, and soon.
+bool seize_despite_stop(pid_t thread, pid_t pager, const Fd& pager_handle) {
+  while (!seize_dying_thread(thread)) {
+    if (!is_in_a_stop_of(pager, thread)) {
+      return seize_dying_thread(thread);
+    }
+    if (thread_stat(pager).value_or(TaskStat{}).state == 'T') {
+      (void)resume(pager_handle);
+    }
+    std::this_thread::sleep_for(kPauseBetweenSeizures);
+  }
+  return true;
+}
+
+}  // namespace
 
 Result<DumpStandIn> DumpStandIn::create() {
   std::array<int, 2> ends{};
@@ -37,7 +70,7 @@ void DumpStandIn::end() const {
   ::shutdown(pager_end_.get(), SHUT_RDWR);
 }
 
-void DumpStandIn::serve(const Cgroup& cgroup, const Fd& pager_handle) const {
+void DumpStandIn::serve(const Cgroup& cgroup, pid_t pager, const Fd& pager_handle) const {
   if (char begun = 0; ::recv(watchdog_end_.get(), &begun, 1, 0) <= 0) {
     return;
   }
@@ -51,21 +84,21 @@ void DumpStandIn::serve(const Cgroup& cgroup, const Fd& pager_handle) const {
     while (const auto notice = notices->read()) {
       if (notice->kind == DumpNotices::Notice::kAboutToDump &&
           std::ranges::count(cgroup.processes(), notice->process) > 0) {
-        start_thread("dump-hold", [this, notice, &pager_handle] {
-          hold(notice->thread, notice->process, pager_handle);
+        start_thread("dump-hold", [this, notice, pager, &pager_handle] {
+          if (const auto dump = seize_despite_stop(notice->thread, pager, pager_handle)
+                                    ? await_dump(notice->thread, notice->process)
+                                    : std::nullopt) {
+            hold(*dump, pager_handle);
+          }
         }).detach();
       }
     }
   }
 }
 
-void DumpStandIn::hold(pid_t thread, pid_t process, const Fd& pager_handle) const {
-  const auto dump = seize_dying_thread(thread) ? await_dump(thread, process) : std::nullopt;
-  if (!dump) {
-    return;
-  }
+void DumpStandIn::hold(const HeldDump& dump, const Fd& pager_handle) const {
   const Fd released(despite_shortage([] { return ::eventfd(0, EFD_CLOEXEC); }));
-  const Held held{*dump, released.get()};
+  const Held held{dump, released.get()};
   if (released &&
       ::send(watchdog_end_.get(), &held, sizeof held, MSG_NOSIGNAL | MSG_DONTWAIT) > 0) {
     std::array waits = {pollfd{released.get(), POLLIN}, pollfd{watchdog_end_.get(), 0},

@@ -27,13 +27,13 @@ class DumpStandIn {
   void end() const;
 
   // For a thread of the watchdog. Nothing is held once the pager has died.
-  void serve(const Cgroup& cgroup, const Fd& pager_handle) const;
+  void serve(const Cgroup& cgroup, pid_t pager, const Fd& pager_handle) const;
 
  private:
   DumpStandIn(Fd pager_end, Fd watchdog_end)
       : pager_end_(std::move(pager_end)), watchdog_end_(std::move(watchdog_end)) {}
 
-  void hold(pid_t thread, pid_t process, const Fd& pager_handle) const;
+  void hold(const HeldDump& dump, const Fd& pager_handle) const;
 
   Fd pager_end_;
   Fd watchdog_end_;

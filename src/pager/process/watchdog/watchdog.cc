@@ -62,7 +62,9 @@ void Watchdog::guard(pid_t pager) const {
   if (gate_) {
     start_thread("limit-gate", [this] { gate_->serve(pager_handle_); }).detach();
   }
-  start_thread("dump-stand-in", [this] { dump_stand_in_.serve(cgroup_, pager_handle_); }).detach();
+  start_thread("dump-stand-in", [this, pager] {
+    dump_stand_in_.serve(cgroup_, pager, pager_handle_);
+  }).detach();
   StandIn stand_in(cgroup_, record_, pager);
   stand_in.serve(pager_handle_);
   cgroup_.kill_all();
