@@ -6,6 +6,7 @@ import pytest
 
 from harness import MIB
 from harness.checks import KnownFailure, known_failure_if
+from harness.puppet import PROGRAMS
 
 SHORT_RECORD = 3
 RECEIVES_WHILE_IT_GROWS = """
@@ -27,8 +28,13 @@ while threading.active_count() > 1:
 """
 
 
+def test_it_leaves_no_gap_between_the_records_of_a_recvmmsg(run_attached):
+    for _ in range(10):
+        assert run_attached(48 * MIB, (PROGRAMS / "scenes", "records_arrive_while_the_process_grows", 48)) == 0
+
+
 @pytest.mark.long
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 170: the kernel ends a record short, and goes on to the next")
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 170: records that share a buffer cannot be moved down")
 def test_it_cuts_no_record_of_a_recvmmsg_short(run_attached):
     for _ in range(30):
         status = run_attached(48 * MIB, (sys.executable, "-c", RECEIVES_WHILE_IT_GROWS))

@@ -68,6 +68,12 @@ bool restart_if_interrupted(pid_t thread, Registers& stopped) {
   return true;
 }
 
+bool is_about_to_restart(pid_t thread, const Registers& call) {
+  std::array<std::byte, kSyscallInstructionBytes> next{};
+  return call.rax == call.orig_rax &&
+         (!peek_memory(thread, call.rip, next) || next == kSyscallInstruction);
+}
+
 bool make_count_final(Registers& stopped) {
   if (!in_system_call(stopped) || call_result(stopped) <= 0 || call_number(stopped) == SYS_mremap) {
     return false;

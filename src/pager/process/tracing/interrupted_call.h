@@ -21,6 +21,10 @@ constexpr long kRestartIfAsked = -512;        // Its ERESTARTSYS.
 // Returns whether it changed the registers.
 bool restart_if_interrupted(pid_t thread, Registers& stopped);
 
+// To restart a call, the kernel puts its number back where the result goes, and steps back to the
+// instruction. A thread can be stopped again just then, and the number is no count of bytes.
+bool is_about_to_restart(pid_t thread, const Registers& call);
+
 // For a transfer that is to return its count as it is. The next stop may come before the thread has
 // left the kernel, and would go on with it. Returns whether it changed the registers.
 bool make_count_final(Registers& stopped);

@@ -27,14 +27,6 @@ constexpr int64_t kMillisecondsBetweenLooks = 20;
 // Its page may leave again each time, or the program may have unmapped it.
 constexpr int kMostFaultsForACount = 100;
 
-// To restart a call, the kernel puts its number back where the result goes, and steps back to the
-// instruction. A thread can be stopped again just then, and the number is no count of bytes.
-bool is_about_to_restart(pid_t thread, const Registers& call) {
-  std::array<std::byte, kSyscallInstructionBytes> next{};
-  return call.rax == call.orig_rax &&
-         (!peek_memory(thread, call.rip, next) || next == kSyscallInstruction);
-}
-
 // Replaces the word at `address` with what `change` makes of it.
 bool change_word(pid_t thread, uintptr_t address, const auto& change) {
   uint64_t word = 0;

@@ -12,6 +12,7 @@
 #include "container/ptrace_calls.h"
 #include "pager/process/memory/memory_view.h"
 #include "pager/process/tracing/interrupted_call.h"
+#include "pager/process/tracing/record_gaps.h"
 #include "pager/process/tracing/replaced_file.h"
 #include "pager/process/tracing/ring_workers.h"
 
@@ -213,6 +214,7 @@ bool TracedThreads::advance(pid_t id, Thread& thread) {
                          !(thread.remainder && thread.remainder->belongs_to(now)) &&
                          thread.interrupted && !thread.call_is_over) {
       thread.call_is_over = !take_interruption_from_socket(id, now);
+      close_gaps_between_records(id, now);
     }
   }
   return true;
