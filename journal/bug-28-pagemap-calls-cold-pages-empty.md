@@ -14,9 +14,19 @@ can be held up, and stopping every process for every eviction would disturb its 
 
 ## Why no fix is possible
 
-No call both takes a private page away and leaves a marker. On Linux 7.3 a write-protected page's entry read 0 after `UFFDIO_MOVE`, and 0 after `MADV_DONTNEED`. So the moment exists, and could only be hidden by keeping
+No call both takes a private page away and leaves a marker in the same mapping. On Linux 7.3 a write-protected page's entry read 0 after `UFFDIO_MOVE`, and 0 after `MADV_DONTNEED`. So the moment exists, and could only be hidden by keeping
 readers out. They need only the mapping lock for reading, as the marking itself does. Nor can an open be held up: `/proc` has `FS_DISALLOW_NOTIFY_PERM`, and a seccomp filter sees no path. For a reader outside,
 no fix is left to try. For the process itself there is the stop for every eviction, which every program would pay for.
+
+**Tried, and not kept.** `mremap` can put another mapping, whose markers are there already, in the pages' place, under the lock that keeps readers out. A trial program with its own userfaultfd evicted every second run
+of 8 pages from 64 MiB, while another thread read `pagemap` without pause. Three runs of each, on Linux 7.3:
+
+| | entries seen empty | mappings added | `mremap` that grows the block |
+|---|---|---|---|
+| discard, then mark | 408, 256, 480 | 0 | works |
+| move markers over the pages | 0, 0, 0 | 2,047 | `EFAULT` |
+
+So the moment can be hidden. But the pieces do not merge: every `realloc` of a block with a cold page would meet [bug 78](bug-78-failed-mremap-took-data-away.md), and 2 GiB evicted so would use up `vm.max_map_count`. It was not put into the pager.
 
 **Cost.** Those stops, and up to 5% of an evictor's time. Not timed.
 

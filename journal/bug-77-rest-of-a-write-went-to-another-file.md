@@ -59,10 +59,23 @@ A stop beside 100 threads in `read` took 20 ms for 9, in single runs.
 | [289](bug-289-debugger-could-not-attach.md) | A debugger could seldom attach |
 
 **Why it was undone.** The first is a wrong byte, and the second comes to ordinary programs, whereas this bug takes one that reuses a descriptor in use. The tester thought all five mendable, and each file has the idea. None of those was tried.
-**So a fix is left to try:** that design with those mends. `test_stops.py` holds what it must not break.
+That design with those mends is the one that remains. `test_stops.py` holds what it must not break.
 
 It was weighed once more, and not built. It would put a breakpoint and a `SIGSTOP` into every stop of every program, and the mend for bug 288 would leave out those that catch `SIGCONT`. Its gain for
 [bug 151](bug-151-stop-failed-ring-requests.md) has since been had without it.
+
+## Failing visibly: tried, and not kept
+
+In a process with several threads, a stop neither completed nor restarted a read, a write or an `epoll_wait`. The call returned its count so far, or `EINTR`. One run of each test, on Linux 7.3:
+
+| tests | outcome |
+|---|---|
+| `descriptor_goes_to_a_full_pipe_during_a_write`, `descriptor_goes_to_another_pipe_during_a_write` | Passed. |
+| `a_waiting_call_takes_nothing_from_the_next_file` | Failed, and no longer with this bug's symptom. |
+| The 14 hazards `..._despite_stops` | Nine failed, among them `writers_that_share_a_pipe_write_all` and `receives_wait_for_all_that_they_ask`. |
+
+So programs that reuse no descriptor would get short counts, and `EINTR` with no handler. One that does not look at the count of a blocking `write` would lose bytes in silence.
+To fail only the right calls takes proof that the file is another, which is what the kernel does not give.
 
 ## Why no fix is possible
 

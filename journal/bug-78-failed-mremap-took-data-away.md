@@ -20,7 +20,8 @@ registered. It gave `EFAULT` on one that was, and also if the head was registere
 program's `mmap` and its first write, and the kernel reports neither. Cold pages need their mapping registered, so the only other way is to page in all of a mapping whenever a part of it is unmapped, as allocators do
 all the time.
 
-Referring `mmap` or `mremap` to the pager would let such calls of any program [fail with `EINTR`](bug-43-priority-inheriting-mutex-aborted.md). No other fix is left to try.
+**Tried, and not kept.** Only a call with `MREMAP_FIXED` can move in part. Those were referred to the pager, which gave `EFAULT` at once for a block of several mappings. The head then stayed in its place in 3 runs of 3, and had
+moved in 3 of 3 without that. But the call still failed, and any program's [`mremap` could now fail with `EINTR`](bug-98-killed-sharer.md#failing-visibly-tried-and-not-kept), as about every second signal made it. No other fix is left to try.
 
 **Cost.** An ioctl for each fault, and a question to each thread for each event. Not timed.
 

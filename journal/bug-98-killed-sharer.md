@@ -41,8 +41,26 @@ its own after the second, so no pager that goes by these can be right in both. I
 Keeping the memory resident while it has a sharer does not help: `CLONE_VM` raises no event, so the sharer can be gone before one page is back. Referring `mremap` to the pager would let the call of any program
 [fail with `EINTR`](bug-43-priority-inheriting-mutex-aborted.md). All that is left to try is to instrument the kernel, as with a kprobe on `mremap_userfaultfd_complete()`, which a locked-down host forbids.
 
-For the sharer that comes and goes unseen, two ways remain, and each would harm likelier programs than it helps, so neither was built. Under `run`, a `clone` with `CLONE_VM` alone could be referred to the pager; but a signal's handler, as for
+For the sharer that comes and goes unseen, two ways remain, and each would harm likelier programs than it helps. Under `run`, a `clone` with `CLONE_VM` alone could be referred to the pager; but a signal's handler, as for
 an earlier sharer's `SIGCHLD`, would then fail it with `EINTR`, and `clone3` shows a filter no flags. Or every unknown marker could count as a lost page; but then any marker that the pager had failed to clear would be a `SIGBUS`, in a program with no sharer at all.
+
+## Failing visibly: tried, and not kept
+
+**Refusing the sharer's move.** Both silent cases need `MREMAP_FIXED` or `MREMAP_DONTUNMAP`, which `realloc` does not use. So only those calls were referred to the pager, which gave `EPERM` to a process that shares its parent's memory.
+The tests of the unseen sharer and of the two moves then passed. That of the move onto cold pages still failed, as its scene takes a refused move for one that was made.
+
+But a signal ends the wait for the pager's answer. A program with no sharer and nothing paged moved one mapping to and fro for 2 s, beside a timer of 100 Hz whose handler lacked `SA_RESTART`:
+
+| in three runs, of 13,000 to 15,000 calls and 200 signals | `EINTR` from `mremap` |
+|---|---|
+| as it is | 0, 0, 0 |
+| referred | 98, 93, 112 |
+
+Linux never fails that call so. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` was not tried: it covers only the time after the pager has read the call. And `attach` and the hook refer no such calls, so they would keep the bug.
+
+**Counting every unknown marker as a lost page.** The unseen sharer's zeros became `SIGBUS`, with a message. It does nothing for the move onto cold pages, where every marker is a known one, and it has the price above.
+
+No other attempt is left.
 
 **Cost.** A read of `pagemap` for each run of pages that is filled in, a scan of the page table for each fork, and an ioctl for each run of cold pages that is discarded. With a sharer, also a scan for each
 change to cold pages. Not timed.
