@@ -44,7 +44,8 @@ Status AttachScope::select_pods(std::string_view qos_class_name) {
 
 // crun gives the container a cgroup beneath the one that is named for it.
 bool AttachScope::runtime_has_container_in(const Path& cgroup) const {
-  return oci::find_containerd_bundle(containerd_state, cgroup) &&
+  return (oci::find_containerd_bundle(containerd_state, cgroup) ||
+          oci::runtime_lists_container(cgroup)) &&
          ::access((cgroup / "container").c_str(), F_OK) != 0;
 }
 

@@ -21,7 +21,6 @@ struct AttachScope {
   // are those of both its cgroup drivers.
   Status select_pods(std::string_view qos_class_name);
 
-  // Only containerd is asked, and only about the containers of pods.
   bool runtime_has_container_in(const Path& cgroup) const;
 
   // For a container beneath one of the roots. Nothing if it is of another class, or if its pod's

@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::string_view kScopePrefix = "cri-containerd-";
 constexpr const char* kKubernetesBundles = "io.containerd.runtime.v2.task/k8s.io";
+constexpr std::array kRuntimeStates = {"/run/runc", "/run/crun", "/run/docker/runtime-runc/moby"};
 constexpr const char* kUsualTerminationLog = "/dev/termination-log";
 
 // A pod may choose another path inside the container. The kubelet's own file is always
@@ -50,6 +51,18 @@ std::optional<Path> find_containerd_bundle(const Path& state, const Path& cgroup
   std::error_code absent;
   return std::filesystem::exists(bundle / "config.json", absent) ? std::optional(bundle)
                                                                  : std::nullopt;
+}
+
+// The cgroup is called ID, ENGINE-ID or ENGINE-ID.scope. Podman and CRI-O also name one
+// ENGINE-conmon-ID.
+bool runtime_lists_container(const Path& cgroup) {
+  constexpr size_t kIdDigits = 64;
+  const std::string name = cgroup.extension() == ".scope" ? cgroup.stem() : cgroup.filename();
+  const std::string id = name.substr(name.find('-') + 1);
+  const auto lists_it = [&](const Path& state) {
+    return ::access((state / id).c_str(), F_OK) == 0;
+  };
+  return id.size() == kIdDigits && std::ranges::any_of(kRuntimeStates, lists_it);
 }
 
 }  // namespace spillway::oci

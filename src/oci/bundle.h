@@ -17,4 +17,7 @@ Result<Bundle> read_bundle(const Path& directory);
 // drivers. `state` is containerd's state directory. Nothing for any other cgroup.
 std::optional<Path> find_containerd_bundle(const Path& state, const Path& cgroup);
 
+// Whether runc or crun has a container of Docker, Podman or CRI-O that this cgroup is named for.
+bool runtime_lists_container(const Path& cgroup);
+
 }  // namespace spillway::oci
