@@ -20,6 +20,7 @@ UNIT = Path("/etc/systemd/system/spillway.service")
 UNITS = [UNIT, *(UNIT.with_name(f"spillway-{part}.service") for part in ("ramfs", "swap", "shutdown"))]
 CONFIG = "/etc/spillway/agent.toml"
 SECRET = "/etc/spillway/secret"
+SWAP_SETTINGS = "/run/spillway-swap/settings"
 HEADING = "# Written by Spillway's DaemonSet. Edit its ConfigMap, not this file.\n"
 PEERS_LINE = re.compile(r"^peers = .*\n", re.MULTILINE)
 LOG_LINES_SHOWN = 10
@@ -132,10 +133,25 @@ def write_peers_and_secret():
     return host.write(SECRET, cluster.secret(), mode=0o600) or new_peers
 
 
-def uninstall():
+def _stop_for_good() -> None:
+    """A stop succeeds even if swap stays on, and then the node needs its agent and its program."""
+    started_with = host.read(STARTED_WITH)
     host.remove(STARTED_WITH)
-    if host.path(UNIT).exists():
-        host.run("systemctl", "disable", "--now", "spillway")
+    if not host.path(UNIT).exists():
+        return
+    host.run("systemctl", "disable", "--now", "spillway")
+    try:
+        if host.path(SWAP_SETTINGS).exists():
+            host.run(CURRENT / "swap-off")
+    except host.Failure:
+        if started_with:
+            host.write(STARTED_WITH, started_with)
+        host.run("systemctl", "enable", "--now", "spillway")
+        raise
+
+
+def uninstall():
+    _stop_for_good()
     if host.path(SHORTCUT).is_symlink():
         host.remove(SHORTCUT)
     host.remove(*UNITS, CONFIG, SECRET)

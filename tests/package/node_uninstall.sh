@@ -1,0 +1,37 @@
+# shellcheck shell=bash disable=SC2154
+# Follows under_systemd.sh. The DaemonSet's installer is in /root/node.
+
+# As make-portable and `install` leave the node.
+install_as_daemon_set() {
+  mkdir --parents /opt/spillway/current/bin /host
+  mv /usr/bin/spillway /opt/spillway/current/bin
+  mv /usr/libexec/spillway/* /opt/spillway/current
+  mv /lib/systemd/system/spillway*.service /etc/systemd/system
+  sed --in-place -e 's|/usr/bin/spillway|/opt/spillway/current/bin/spillway|' \
+    -e 's|/usr/libexec/spillway|/opt/spillway/current|' /etc/systemd/system/spillway*.service /opt/spillway/current/{after-stop,swap-off}
+  ln --symbolic /opt/spillway/current/bin/spillway /usr/local/bin
+  install -D <(echo "version = 2") /etc/containerd/config.toml
+  mount --bind / /host
+  systemctl daemon-reload
+}
+
+uninstall() { (cd /root && python3 -B -m node uninstall); }
+
+# uninstall_leaves_no_swap_on SIGNAL: for the donors.
+uninstall_leaves_no_swap_on() {
+  install_as_daemon_set
+  start_host swap
+  start_service --property MemoryMax=24M
+  tell grow 32
+  cat "$others"/host*/agent.pid | xargs kill -s "$1"
+  uninstall || swap_is_on || fail "it has not uninstalled"
+  if swap_is_on && [ ! -e /opt/spillway/current/bin/spillway ]; then
+    bug_shows "the program has been removed, and swap is on"
+  fi
+  cat "$others"/host*/agent.pid | xargs kill -s CONT
+  tell check
+  systemctl is-active --quiet spillway
+  eventually uninstall
+  ! swap_is_on || fail "swap is still on"
+  tell check
+}
