@@ -8,6 +8,6 @@ Status: fixed. Found by: a lead from an independent check.
 
 **Fix.** It does so only for a cgroup that has nothing but slices above it, as the drop-ins of [bug 965](bug-965-daemon-reload-kills.md) do.
 
-**Cost.** None. A user's manager is still told nothing, so its own reload can lower the raised limit.
+**Cost.** None. A user's manager is [still told nothing](bug-1214-stop-limits-a-namesake.md).
 
 **Test.** `tests/package/test_namesake_unit.py`.

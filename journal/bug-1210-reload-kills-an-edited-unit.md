@@ -13,4 +13,4 @@ as `override.conf` does, and one of the same name in `/etc/systemd/system.contro
 **What is left.** That copy also outranks what the owner sets while Spillway is stopped. So a reload then takes such a unit back to its total, and kills it if it has been given more and has grown past that.
 The exact way, renaming the owner's file, would need to write under `/etc`, which the service may not.
 
-**Test.** `tests/package/test_owners_drop_in.py`.
+**Test.** `tests/package/test_owners_drop_in.py`, where what is left is an expected failure.

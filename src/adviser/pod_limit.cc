@@ -90,6 +90,10 @@ void fit_pod_limit(const Path& pod) {
   }
 }
 
+std::optional<uint64_t> own_limit_of_raised_pod(const Path& pod) {
+  return is_raised(pod) ? std::optional(kept_limits(pod).configured) : std::nullopt;
+}
+
 bool is_lifted_for_a_homecoming(const Path& cgroup) {
   return std::ranges::any_of(list_folder(cgroup).value_or({}), [](const Path& member) {
     const std::optional<Record> record = load_record(member);

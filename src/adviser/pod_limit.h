@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 
 #include "os/file.h"
@@ -10,6 +11,8 @@ namespace spillway::adviser {
 // it higher by what the totals of its paged containers add, so that each is held by its own cgroup.
 // With none left, the pod has its owner's limit again. Call it after any change, from any process.
 void fit_pod_limit(const Path& pod);
+// Nothing unless that has raised it.
+std::optional<uint64_t> own_limit_of_raised_pod(const Path& pod);
 // Whether this is a pod that then has next to no limit, for a container that has no total.
 bool is_lifted_for_a_homecoming(const Path& cgroup);
 

@@ -7,10 +7,12 @@
 #include <sstream>
 
 #include "adviser/homecoming.h"
+#include "adviser/pod_limit.h"
 #include "adviser/settings.h"
 #include "adviser/unit_drop_in.h"
 #include "base/text.h"
 #include "os/run_to_end.h"
+#include "os/service_manager.h"
 
 namespace spillway::swap {
 namespace {
@@ -21,6 +23,7 @@ struct RaisedUnit {
   std::string cgroup;
   uint64_t cgroup_id = 0;
   bool is_transient = false;
+  bool is_pod = false;
   Properties own;
   Properties drop_ins_before;  // What the drop-in of each of those held. Empty if there was none.
   std::set<std::string>
@@ -28,8 +31,8 @@ struct RaisedUnit {
 
   Path name() const { return Path(cgroup).filename(); }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RaisedUnit, cgroup, cgroup_id, is_transient, own,
-                                                drop_ins_before, raised)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RaisedUnit, cgroup, cgroup_id, is_transient, is_pod,
+                                                own, drop_ins_before, raised)
 
 std::optional<RaisedUnit> read_note(const Path& note) {
   const auto json =
@@ -92,29 +95,36 @@ Status set_properties(const RaisedUnit& unit, const Properties& properties) {
   return run_to_end(words);
 }
 
-// The note goes first, so that this may be killed at any point.
-Status raise_unit(const adviser::Record& record, const Cgroup& cgroup) {
-  const std::optional<uint64_t> limit = cgroup.limit();
-  Properties own{{"MemoryMax", std::to_string(record.configured)}};
-  Properties raised{{"MemoryMax", limit ? std::to_string(*limit) : "infinity"}};
-  if (record.configured >= Cgroup::kUnlimited) {
-    own["MemoryMax"] = "infinity";
-  }
+// The limits that its owner had given a container, if it has higher ones now.
+Properties own_limits_of(const adviser::Record& record) {
+  Properties own{{"MemoryMax", record.configured < Cgroup::kUnlimited
+                                   ? std::to_string(record.configured)
+                                   : "infinity"}};
   if (const auto high = record.original.find(adviser::kThrottleFile);
       high != record.original.end() && high->second != "max") {
     own["MemoryHigh"] = high->second;
-    raised["MemoryHigh"] = "infinity";
   } else if (adviser::total_limit(record) <= record.configured) {
     return {};
+  }
+  return own;
+}
+
+// The note goes first, so that this may be killed at any point.
+Status raise_unit(const Cgroup& cgroup, const Properties& own) {
+  const std::optional<uint64_t> limit = cgroup.limit();
+  Properties raised{{"MemoryMax", limit ? std::to_string(*limit) : "infinity"}};
+  if (own.contains("MemoryHigh")) {
+    raised["MemoryHigh"] = "infinity";
   }
   const Path name = cgroup.path().filename();
   RaisedUnit unit = read_note(kRaisedUnits / name).value_or(RaisedUnit());
   forget_what_the_owner_has_set_since(unit);
-  unit.cgroup = record.cgroup;
+  unit.cgroup = cgroup.path();
   unit.cgroup_id = cgroup.id();
+  unit.is_pod = adviser::own_limit_of_raised_pod(cgroup.path()).has_value();
   unit.is_transient = ::access(("/run/systemd/transient" / name).c_str(), F_OK) == 0;
   for (const auto& [property, value] : raised) {
-    if (unit.own.emplace(property, own[property]).second) {
+    if (unit.own.emplace(property, own.at(property)).second) {
       unit.drop_ins_before[property] = read_file(drop_in_of(unit, property)).value_or("");
     }
     unit.raised.insert(fmt::format("{}={}", property, value));
@@ -154,13 +164,24 @@ Properties own_limits_now(const RaisedUnit& unit) {
   return limits;
 }
 
+// A container that has been let go of can grow past the pod's own limit, and has no swap.
+bool needs_a_raised_pod(const Path& member) {
+  const std::optional<adviser::Record> record = adviser::load_record(member);
+  return record ? record->stats.waiting != 0 : adviser::load_released_record(member).has_value();
+}
+
 bool can_have_its_own_limit(const RaisedUnit& unit) {
   const Result<Cgroup> cgroup = Cgroup::open(unit.cgroup);
   if (!cgroup || cgroup->is_empty()) {
     return cgroup || ::access(unit.cgroup.c_str(), F_OK) != 0;
   }
+  const bool fits =
+      unit.own.contains("MemoryMax") && cgroup->usage() <= to_number(unit.own.at("MemoryMax"));
   if (cgroup->id() != unit.cgroup_id) {  // A later run, which may have grown into the raised limit.
-    return unit.own.contains("MemoryMax") && cgroup->usage() <= to_number(unit.own.at("MemoryMax"));
+    return fits;
+  }
+  if (unit.is_pod) {
+    return fits && std::ranges::none_of(list_folder(unit.cgroup).value_or({}), needs_a_raised_pod);
   }
   const std::optional<adviser::Record> record = adviser::load_record(unit.cgroup);
   return record && record->stats.waiting == 0 && cgroup->usage() <= record->configured;
@@ -180,15 +201,23 @@ std::vector<RaisedUnit> units_that_are_due() {
 }  // namespace
 
 void tell_systemd_of_raised_limits(const std::vector<adviser::Record>& records) {
-  if (::access("/run/systemd/system", F_OK) != 0) {
+  if (!was_booted_by_systemd()) {
     return;
   }
+  std::map<Path, Properties> own_limits;
   for (const adviser::Record& record : records) {
-    const Result<Cgroup> cgroup = Cgroup::open(record.cgroup);
-    if (!cgroup || !adviser::is_system_unit(record.cgroup)) {
+    own_limits[record.cgroup] = own_limits_of(record);
+    const Path pod = Path(record.cgroup).parent_path();
+    if (const std::optional<uint64_t> limit = adviser::own_limit_of_raised_pod(pod)) {
+      own_limits[pod] = {{"MemoryMax", std::to_string(*limit)}};
+    }
+  }
+  for (const auto& [path, own] : own_limits) {
+    const Result<Cgroup> cgroup = Cgroup::open(path);
+    if (!cgroup || own.empty() || !adviser::is_system_unit(path)) {
       continue;
     }
-    if (const Status told = raise_unit(record, *cgroup); !told) {
+    if (const Status told = raise_unit(*cgroup, own); !told) {
       spdlog::warn("{}, so systemd's next reload may lower that limit", told.error().message);
     }
   }

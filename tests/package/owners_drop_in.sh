@@ -38,3 +38,25 @@ stop_and_reload() {
   systemctl daemon-reload
   systemctl show job --property MemoryMax
 }
+
+# The later limit is over the total of 256 MiB.
+later_limit_outlasts_a_reload() {
+  systemctl stop spillway
+  systemctl set-property job MemoryMax=400M
+  systemctl daemon-reload
+  local limit
+  limit=$(systemctl show --value --property MemoryMax job)
+  ((limit != 256 << 20)) || bug_shows "the reload has put the total back"
+  ((limit == 400 << 20))
+}
+
+# The owner's limit must come back once the job is paged again, and stay.
+stop_reload_and_start() {
+  stop_and_reload
+  systemctl start spillway
+  eventually test ! -e /run/spillway-raised-units
+  for _ in before after; do
+    [ "$(systemctl show --value --property MemoryMax job)" = $((32 << 20)) ] || fail "$(systemctl cat job)"
+    systemctl daemon-reload
+  done
+}

@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.checks import KnownFailure
 from package.under_systemd import check_scene
 
 pytestmark = [pytest.mark.guest, pytest.mark.long]
@@ -9,4 +10,10 @@ pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 @pytest.mark.parametrize("set_limit", ["limit_by_edit", "limit_by_property"])
 def test_a_reload_after_a_stop_kills_nobody(set_limit):
-    check_scene("owners_drop_in.sh", f"job_outlives {set_limit} stop_and_reload")
+    check_scene("owners_drop_in.sh", f"job_outlives {set_limit} stop_reload_and_start")
+
+
+@pytest.mark.parametrize("set_limit", ["limit_in_unit_file", pytest.param("limit_by_property", marks=pytest.mark.xfail(
+    raises=KnownFailure, reason="bug 1210: the drop-in with the raised limit outranks the owner's"))])
+def test_a_limit_that_is_set_after_the_stop_outlasts_a_reload(set_limit):
+    check_scene("owners_drop_in.sh", f"job_outlives {set_limit} later_limit_outlasts_a_reload")
