@@ -6,6 +6,8 @@ Status: open. Found by: an independent check of the operator's tools, as part of
 
 **Cause.** systemd starts that command in the unit's own cgroup, which can hold no process while it passes the memory controller down. With `Delegate=yes` it uses a child.
 
-**Not tried.** systemd does not let `Delegate=` be set on a running unit. Putting these jobs beside the unit too would give them [bug 1041](bug-1041-job-outside-its-callers-unit.md) instead.
+**Tried, and not kept.** `systemctl set-property` refuses `Delegate=` on a running unit. A drop-in works, but only after a `daemon-reload`, which `run` would then cause at every such start.
+That applies whatever anybody has edited meanwhile: in the trial, it had the kernel kill another service, whose lower limit was meant for its next start.
+Putting these jobs beside the unit would give them [bug 1041](bug-1041-job-outside-its-callers-unit.md) instead. No other way is known.
 
 **Test.** `test_a_service_with_a_job_can_be_reloaded` in `tests/package/test_daemon_reload.py`, an expected failure.

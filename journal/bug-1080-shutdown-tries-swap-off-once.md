@@ -15,4 +15,4 @@ The network then stops, and systemd's own `swapoff` waits out three timeouts. Th
 
 **Cost.** If `swap off` is refused, the network stays up until the slowest of those units has stopped. A paged unit with `DefaultDependencies=no` that outlasts the network can get `SIGBUS`, where it used to hang.
 
-**Tests.** `tests/package/test_shutdown.py` and `test_late_shutdown.py`.
+**Tests.** `tests/package/test_shutdown.py` and `test_late_shutdown.py`, where what is left is an expected failure.

@@ -66,3 +66,16 @@ with_a_job_that_stops_after_spillway() {
   systemctl set-property spillway.slice MemoryMax=64M
   shut_down
 }
+
+# The job's last command reads its file.
+with_a_job_that_waits_for_dead_donors() {
+  start_host swap
+  judge_the_shutdown
+  add_unit timed 'sh -c "systemctl show job --property Result | grep timeout && sh /root/conclude 3"' Before=job.service
+  systemctl daemon-reload
+  systemctl start timed
+  start_job 'cmp /dev/shm/file /var/tmp/copy; true' --property TimeoutStopSec=15
+  # shellcheck disable=SC2046
+  kill -KILL $(cat "$others"/host*/agent.pid)
+  shut_down
+}
