@@ -14,13 +14,13 @@ CURRENT = HOME / "current"
 PROGRAM = CURRENT / "bin/spillway"
 STARTED_WITH = HOME / "started-with"  # The version and settings of the last successful start.
 STARTING = HOME / "starting"  # While it exists, the node may be running anything.
+SWAP_OFF = CURRENT / "swap-off"  # An earlier version lacks it.
 SHORTCUT = "/usr/local/bin/spillway"
 PACKAGED_PROGRAM = "/usr/bin/spillway"
 UNIT = Path("/etc/systemd/system/spillway.service")
 UNITS = [UNIT, *(UNIT.with_name(f"spillway-{part}.service") for part in ("ramfs", "swap", "shutdown"))]
 CONFIG = "/etc/spillway/agent.toml"
 SECRET = "/etc/spillway/secret"
-SWAP_SETTINGS = "/run/spillway-swap/settings"
 HEADING = "# Written by Spillway's DaemonSet. Edit its ConfigMap, not this file.\n"
 PEERS_LINE = re.compile(r"^peers = .*\n", re.MULTILINE)
 LOG_LINES_SHOWN = 10
@@ -141,8 +141,8 @@ def _stop_for_good() -> None:
         return
     host.run("systemctl", "disable", "--now", "spillway")
     try:
-        if host.path(SWAP_SETTINGS).exists():
-            host.run(CURRENT / "swap-off")
+        if host.path(SWAP_OFF).exists():
+            host.run(SWAP_OFF)
     except host.Failure:
         if started_with:
             host.write(STARTED_WITH, started_with)
