@@ -7,4 +7,6 @@ A failed update to 24 MiB leaves that lower limit in force.
 
 **Cause.** runc writes `memory.memsw.limit_in_bytes` too, and the kernel refuses a value under what is resident and in swap together.
 
+**No fix is known,** and none has been tried. The kernel's rule can be met only by bringing the container down to 40 MiB in all. runc refuses a file that is not the cgroup's own.
+
 **Test.** `swap/test_update_without_swap`, an expected failure.
