@@ -11,7 +11,7 @@ And `swap off --force` brings every page home, but then fails with "the swap ser
 
 **Cost.** It first waits 20 s for the exit. Donors can keep the areas' slabs until the disk answers, and no new swap can be made until then.
 
-**Tried for the takeover.** The fix of bug 843: the standby went ahead once only disk workers were left. It revived all four volumes, but the kernel refused each device, "/dev/ublkb0 still has a server",
+**Tried for the takeover.** The fix of bug 843: the standby went ahead once only disk workers were left. It revived all four volumes, but could not have the devices, on ublk or on NBD: "still has a server",
 for the 50 s that were watched. The worker keeps the process's descriptors and mappings, and with those the device. The disk's I/O needs processes of its own, which was not built.
 
 **Test.** `swap/test_hung_disk.py`, whose `the_standby_takes_over` is expected to fail.

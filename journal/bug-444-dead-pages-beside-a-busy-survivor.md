@@ -15,6 +15,6 @@ On the development machine, while it was busy, renewing the areas under 250 MiB 
 Neither helps, and both would expose more pages to [bug 363](bug-363-merged-reads.md). No gain in speed would end [bug 360](bug-360-dead-pages-without-a-sweep.md), since the time grows with the live pages.
 
 **Why that machine cannot be swept.** Its kernel has BTF, but was built without `CONFIG_KALLSYMS_ALL`, so `swap_info` has no symbol. And it refuses the tracing program with `EPERM`, also to root with
-`CAP_BPF` and `CAP_PERFMON`. That refusal is the host's to make, so no third way to the kernel's tables was sought. Lifting either of the two would let the search for the tables go ahead.
+`CAP_BPF` and `CAP_PERFMON`. That refusal is the host's to make, so no third way to the kernel's tables was sought. With the symbol, or with leave to trace, the search for the tables could go ahead.
 
 **Test.** `test_dead_pages_leave_within_30_seconds_beside_a_small_busy_survivor` is expected to fail.

@@ -23,8 +23,10 @@ some seconds: on cgroup v1, 29 MiB under a limit of 16, for 5 s.
 **What is left.** The job still waits while the agent is away; if the host has not twice as much available as is in swap; or, on cgroup v2, if it has no total and one area holds
 over 1 GiB of its pages, and more than its limit.
 
-An independent check of this fix saw a renewal fill a nearly full pool by itself, on cgroup v1: an idle job with a limit of 16 MiB reached over 85. By reading, it also found that on v2
-a renewal went on when the pool filled and the pages would not fit a limit. That one is now called off, as it was before this fix, though `swapoff` first finishes the process at hand. See [bug 1120](bug-1120-a-renewal-fills-the-pool.md).
+With the agent paused, `spillway swap renew` by hand did free such a pool on cgroup v2, in one run, and the job ended well. So the server could start one by itself. That was not built:
+the checks that make a renewal safe are the agent's, and on v1 so is the freezing.
+
+This fix caused [bug 1120](bug-1120-a-renewal-fills-the-pool.md).
 
 **Tests.** `test_a_jobs_own_dead_pages_leave_it_room` and `test_a_job_whose_dead_pages_have_filled_the_pool_goes_on`.
 `test_a_full_pool_is_renewed_while_the_agent_is_paused` is expected to fail.

@@ -11,4 +11,4 @@ A spare that is on only during a renewal would cost as much as a second area, an
 
 **Cost.** One more thread, device and volume there. A swap that 0.1.0 has made keeps its one area until it is next turned off.
 
-**Test.** `test_dead_pages_leave_a_single_area`, among the long tests.
+**Test.** `test_dead_pages_leave_a_single_area`, among the long tests. The case that showed it now holds on the development machine.
