@@ -1,6 +1,7 @@
 #include "volume/vacancies.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/bits.h"
@@ -28,6 +29,11 @@ bool is_away(const Member& member) {
   return member.link() != nullptr && (member.is_gone() || member.reach() >= Reach::kSilent);
 }
 
+// The StripeChecker mends those that are lent and may be stale.
+bool cannot_serve_again(const Member& member) {
+  return member.standing >= Standing::kRecalled || (member.damaged && !member.may_be_stale);
+}
+
 bool has_a_donor_to_offer(const Stripe& source, const Stripe& target) {
   const auto is_new = [&](const Member& one) {
     const auto is_there = [&](const Member& other) {
@@ -48,8 +54,7 @@ std::optional<Vacancies> VacancySearch::for_repair() const {
       found = match(stripe, stripe.members_where(is_away), offers);
     }
   });
-  return found ? found
-               : find_one([](const Member& one) { return one.standing >= Standing::kRecalled; });
+  return found ? found : find_one(cannot_serve_again);
 }
 
 std::optional<Vacancies> VacancySearch::for_drain() const {
@@ -150,11 +155,14 @@ std::optional<Vacancies> VacancySearch::match(Stripe& stripe, MemberMask members
     holders[i] = stripe.member(i).link();
   }
   for (const unsigned i : SetBits(found.members)) {
-    const auto offer = std::ranges::find_if(offers, [&](const Offer* one) {
-      return one->load.slab_size == stripe.member(i).size() && one->load.slab_size <= max_bytes &&
-             can_stand_in(*one->link, i, holders, stripe.shape());
-    });
-    if (offer == offers.end()) {
+    auto fitting = offers | std::views::filter([&](const Offer* one) {
+                     return one->load.slab_size >= stripe.rows() * context_.options.page_size &&
+                            one->load.slab_size <= max_bytes &&
+                            can_stand_in(*one->link, i, holders, stripe.shape());
+                   });
+    const auto offer =
+        std::ranges::min_element(fitting, {}, [](const Offer* one) { return one->load.slab_size; });
+    if (offer == fitting.end()) {
       return std::nullopt;
     }
     found.donors.push_back(*offer);

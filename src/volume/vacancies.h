@@ -23,7 +23,7 @@ class VacancySearch {
                 uint64_t max_bytes)
       : context_(context), layout_(layout), survey_(survey), max_bytes_(max_bytes) {}
 
-  // Members that are gone, or whose donors are away. Or else one whose memory has been taken back.
+  // Members that are gone, or whose donors are away. Or else one that is reclaimed or spoilt.
   std::optional<Vacancies> for_repair() const;
   // A member whose donor drains.
   std::optional<Vacancies> for_drain() const;

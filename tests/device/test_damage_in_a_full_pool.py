@@ -6,7 +6,7 @@ import os
 import pytest
 
 from harness import MIB, wait_until
-from harness.checks import KnownFailure, assert_same, known_failure_if
+from harness.checks import assert_same
 
 pytestmark = pytest.mark.idle
 
@@ -15,8 +15,7 @@ def is_whole(device):
     return device.status()["degraded_bytes"] == 0
 
 
-@pytest.mark.parametrize("holder_is", ["dead", pytest.param("alive", marks=pytest.mark.xfail(
-    raises=KnownFailure, reason="bug 1220: a damaged member is not replaced in place"))])
+@pytest.mark.parametrize("holder_is", ["dead", "alive"])
 def test_it_takes_the_place_of_a_holder_that_has_spoilt_a_page(start_cluster, start_device, holder_is):
     home, empty, *holders = start_cluster(hosts=5, lend=0, slab="1M", disk_limit=0).hosts
     for holder in holders:
@@ -45,5 +44,4 @@ def test_it_takes_the_place_of_a_holder_that_has_spoilt_a_page(start_cluster, st
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: is_whole(device), "it is repaired", seconds=30)
     assert_same(device.read(), written)
-    known_failure_if(not is_whole(device) and empty.lent_bytes() == 0)
     assert is_whole(device)
