@@ -9,6 +9,7 @@
 #include "container/advice.h"
 #include "container/procfs.h"
 #include "os/pidfd.h"
+#include "readahead/queue_room.h"
 
 namespace spillway::readahead {
 namespace {
@@ -53,7 +54,11 @@ struct ProcessMemory::Fetcher {
     bytes_being_fetched += range.bytes();
     if (has_room() ||
         (write_file(cgroup / "memory.reclaim", std::to_string(range.bytes())) && has_room())) {
-      advise_process(process, range, MADV_WILLNEED);
+      thread_local QueueRoom room;
+      constexpr uint64_t kPart = QueueRoom::kPagesAtOnce * kPageSize;
+      for (uintptr_t start = range.start; start < range.end && room.await(); start += kPart) {
+        advise_process(process, range & Range{start, start + kPart}, MADV_WILLNEED);
+      }
     }
     bytes_being_fetched -= range.bytes();
   }

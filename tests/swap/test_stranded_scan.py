@@ -10,19 +10,18 @@ pytestmark = [pytest.mark.guest, pytest.mark.long, pytest.mark.timeout(660)]
 
 
 def play(scene, transport):
-    status = run_checks("stranded_scan.sh", scene, "6.12", [transport], seconds=600, processors=2,
-                        cluster=["--hosts", 5, "--racks", 5, "--lend", "256M", "--slab", "4M",
-                                 "--set", f'engine = "swap"\nswap_transport = "{transport}"'])
-    known_failure_if(status == BUG_SHOWS)
-    assert status == 0
+    return run_checks("stranded_scan.sh", scene, "6.12", [transport], seconds=600, processors=2,
+                      cluster=["--hosts", 5, "--racks", 5, "--lend", "256M", "--slab", "4M",
+                               "--set", f'engine = "swap"\nswap_transport = "{transport}"'])
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 1201: reads ahead take a device's whole queue")
 @pytest.mark.parametrize("transport", ["ublk", "nbd"])
 def test_others_page_beside_a_stranded_scan(transport):
-    play("others_page_beside_a_stranded_job check", transport)
+    assert play("others_page_beside_a_stranded_job check", transport) == 0
 
 
 @pytest.mark.xfail(raises=KnownFailure, reason="bug 1201: the faults of many threads take a device's whole queue")
 def test_others_page_beside_many_stranded_readers():
-    play("others_page_beside_stranded_readers", "ublk")
+    status = play("others_page_beside_stranded_readers", "ublk")
+    known_failure_if(status == BUG_SHOWS)
+    assert status == 0
