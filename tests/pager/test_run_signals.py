@@ -21,10 +21,15 @@ def test_an_inherited_alarm_ends_the_command(contain):
     assert container.pager.wait(20) in (128 + signal.SIGALRM, -signal.SIGALRM)
 
 
+def on(terminal):
+    """Tests that were started by nohup would pass their ignored SIGHUP on."""
+    return (sys.executable, "-c", "import os, signal, sys; signal.signal(signal.SIGHUP, signal.SIG_DFL); "
+            f"os.open('{os.ttyname(terminal)}', os.O_RDWR)" + EXEC)
+
+
 def test_a_terminals_hangup_ends_the_command(contain):
     master, terminal = os.openpty()
-    wrapper = sys.executable, "-c", f"import os, sys; os.open('{os.ttyname(terminal)}', os.O_RDWR)" + EXEC
-    container = contain(LIMIT, "sh", "-c", "echo; exec sleep 60", wrapper=wrapper)
+    container = contain(LIMIT, "sh", "-c", "echo; exec sleep 60", wrapper=on(terminal))
     container.pager.stdout.readline()
     os.close(terminal)
     os.close(master)
@@ -33,9 +38,8 @@ def test_a_terminals_hangup_ends_the_command(contain):
 
 def test_a_terminals_hangup_spares_a_daemon(contain):
     master, terminal = os.openpty()
-    wrapper = sys.executable, "-c", f"import os, sys; os.open('{os.ttyname(terminal)}', os.O_RDWR)" + EXEC
     daemon = f"{UNTIL_THE_COMMAND_HAS_GONE}; echo; sleep 2; echo alive"
-    container = contain(LIMIT, "sh", "-c", f'setsid sh -c "{daemon}" &', wrapper=wrapper)
+    container = contain(LIMIT, "sh", "-c", f'setsid sh -c "{daemon}" &', wrapper=on(terminal))
     container.pager.stdout.readline()
     os.close(terminal)
     os.close(master)
