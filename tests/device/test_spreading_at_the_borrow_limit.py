@@ -1,0 +1,46 @@
+"""Three copies spread over three racks again once the third is back."""
+
+import contextlib
+
+import nbd
+import pytest
+
+from harness import MIB, wait_until
+from harness.checks import KnownFailure, assert_same, known_failure_if
+
+pytestmark = pytest.mark.idle
+
+
+@pytest.mark.parametrize("limit", ["1G", pytest.param("24M", marks=pytest.mark.xfail(
+    raises=KnownFailure, reason="bug 1222: crowded copies stay so at the borrow limit"))])
+def test_so_they_survive_a_rack_and_a_host(start_cluster, start_device, limit):
+    home, *donors = start_cluster(hosts=7, racks=3, lend="64M", slab="1M").hosts
+    home.configure(borrow_limit=limit)
+    home.restart()
+    first, second, third = ([one for one in donors if one.rack == rack] for rack in {one.rack for one in donors})
+    for donor in third:
+        donor.kill()
+    device = start_device(home, 8 * MIB, "3")
+    data = device.fill()
+    for donor in third:
+        donor.restart()
+
+    def has_spread():
+        status = device.status()
+        return status["makeshift_bytes"] + status["degraded_bytes"] == 0
+
+    with contextlib.suppress(TimeoutError):
+        wait_until(has_spread, "the pages have spread", seconds=30)
+    is_crowded = not has_spread()
+    first, second = sorted((first, second), key=lambda rack: -sum(donor.lent_bytes() for donor in rack))
+    lost = [*first, max(second, key=lambda donor: donor.lent_bytes())]
+    for donor in lost:
+        donor.kill()
+    for donor in lost:
+        donor.restart()
+    try:
+        assert_same(device.read(), data)
+    except nbd.Error as error:
+        known_failure_if(is_crowded and error.errno == "EIO")
+        raise
+    known_failure_if(is_crowded)
