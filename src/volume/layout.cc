@@ -223,7 +223,8 @@ uint64_t Layout::leased_bytes_to_replace(Grade floor) const {
   uint64_t bytes = 0;
   for_each_stripe([&](const Stripe& stripe) {
     const bool goes = stripe.is_degraded() || stripe.members_where(is_leaving) != 0 ||
-                      (stripe.is_last_resort() && stripe.grade() < floor);
+                      (stripe.grade() < floor &&
+                       (stripe.is_last_resort() || stripe.has_all_spares_in_one_rack()));
     bytes += goes ? stripe.leased_bytes() : 0;
   });
   return bytes;
@@ -432,8 +433,7 @@ void Layout::free(Stripe& stripe) {
 
 void Layout::add_to(VolumeStats& stats, Instant confirmed_since) const {
   stats.metadata_bytes += pages().memory_bytes();
-  const bool can_spread =
-      !context_.racks_are_scarce && context_.racks.count() == context_.options.protection.width();
+  const bool can_spread = !context_.racks_are_scarce && context_.racks.are_one_for_each();
   for_each_stripe([&](const Stripe& stripe) {
     const uint64_t bytes = uint64_t{stripe.live_pages()} * page_size_;
     const MemberMask remote = stripe.members_where([](Member& one) { return one.link(); });

@@ -116,6 +116,7 @@ void Mover::abandon_stalled_moves() {
 
 std::optional<Mover::Job> Mover::choose(Instant now) {
   const bool compact = should_compact(now);
+  const bool spread = context_.racks.are_one_for_each() && placer_.is_at_borrow_limit();
   const auto rank = [this](const Job& job) {
     const bool begun = job_ && job_->stripe == job.stripe;
     // Among repairs the one that makes room comes first, and then the most endangered. Otherwise,
@@ -135,7 +136,7 @@ std::optional<Mover::Job> Mover::choose(Instant now) {
       choose_at_ = std::min(choose_at_, stripe.rest_until);
       return;
     }
-    const std::optional<Job> job = job_for(stripe, compact);
+    const std::optional<Job> job = job_for(stripe, compact, spread);
     if (job && job->reason != Reason::kRescue && is_left_behind(stripe)) {
       choose_at_ = std::min(choose_at_, now + kShortestRest);
       return;
@@ -155,7 +156,7 @@ bool Mover::is_left_behind(const Stripe& stripe) const {
          std::ranges::any_of(moves_, [&](const Move& move) { return move.is_from(stripe); });
 }
 
-std::optional<Mover::Job> Mover::job_for(Stripe& stripe, bool compact) const {
+std::optional<Mover::Job> Mover::job_for(Stripe& stripe, bool compact, bool spread) const {
   const MemberMask readable = stripe.members_where(
       [](const Member& member) { return !member.is_gone() && member.can_ask(); });
   const int64_t margin = stripe.margin();
@@ -197,6 +198,9 @@ std::optional<Mover::Job> Mover::job_for(Stripe& stripe, bool compact) const {
   if (stripe.grade() <= Grade::kPartlyLocal && is_possible(better)) {
     const Reason reason = stripe.is_last_resort() ? Reason::kOutOfZone : Reason::kOffLocalDisk;
     return Job{&stripe, reason, better, -static_cast<int>(better)};
+  }
+  if (spread && stripe.has_all_spares_in_one_rack() && is_possible(Grade::kWhole)) {
+    return Job{&stripe, Reason::kSpreading, Grade::kWhole, 0};
   }
   const int64_t waste = int64_t{stripe.capacity()} - stripe.live_pages();
   const bool fits = layout_.room(stripe.grade()) >= stripe.offered_pages + stripe.live_pages();
@@ -243,8 +247,15 @@ void Mover::begin(std::optional<Job> job) {
     ++pass_;
   }
   job_ = job;
-  // An upgrade's stripe stays open, since there may turn out to be nothing better.
-  layout_.set_source(job ? job->stripe : nullptr, job && job->seeks_better_grade());
+  set_source();
+}
+
+// An upgrade's stripe stays open, since there may turn out to be nothing better. But one whose
+// pages are passing the borrow limit must come free.
+void Mover::set_source() {
+  const bool stays_open =
+      job_ && job_->seeks_better_grade() && (job_->reason != Reason::kSpreading || cursor_ == 0);
+  layout_.set_source(job_ ? job_->stripe : nullptr, stays_open);
 }
 
 void Mover::work(Instant now) {
@@ -372,6 +383,7 @@ size_t Mover::start_move(size_t max_pages) {
     }
     pages[count++] = *page;
   }
+  set_source();
   std::ranges::find_if_not(moves_, &Move::is_busy)->start(*this, std::span(pages).first(count));
   return count;
 }

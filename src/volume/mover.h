@@ -30,6 +30,7 @@ class Mover {
     kCompaction,
     kOffLocalDisk,
     kRecoding,
+    kSpreading,  // Over the racks, past the borrow limit. Below that it is an upgrade.
     kOutOfZone,
     kLeaving,
     kRepair,
@@ -42,11 +43,14 @@ class Mover {
     Grade floor;  // For where the pages go.
     int64_t priority;
 
-    bool has_deadline() const { return reason >= Reason::kOffLocalDisk; }
-    bool replaces_slabs() const { return reason >= Reason::kOutOfZone; }
+    // Spreading frees each stripe before it begins the next, so as to stay near the limit.
+    bool has_deadline() const {
+      return reason >= Reason::kOffLocalDisk && reason != Reason::kSpreading;
+    }
+    bool replaces_slabs() const { return reason >= Reason::kSpreading; }
     bool seeks_better_grade() const {
       return reason == Reason::kUpgrade || reason == Reason::kOffLocalDisk ||
-             reason == Reason::kOutOfZone;
+             reason == Reason::kSpreading || reason == Reason::kOutOfZone;
     }
   };
 
@@ -83,10 +87,11 @@ class Mover {
   void release_useless_members();
   void abandon_stalled_moves();
   std::optional<Job> choose(Instant now);
-  std::optional<Job> job_for(Stripe& stripe, bool compact) const;
+  std::optional<Job> job_for(Stripe& stripe, bool compact, bool spread) const;
   bool is_left_behind(const Stripe& stripe) const;
   bool should_compact(Instant now);
   void begin(std::optional<Job> job);
+  void set_source();
   void work(Instant now);
   uint64_t room_for(const Job& job) const;
   uint64_t paced_rate(Instant now) const;

@@ -73,6 +73,12 @@ uint64_t Placer::borrow_allowance() const {
   return context_.options.borrow_share.allowance(borrow_terms(context_.options));
 }
 
+bool Placer::is_at_borrow_limit() const {
+  const VolumeOptions& options = context_.options;
+  return links_.leased_bytes() + options.slab_size * options.protection.width() >
+         borrow_allowance();
+}
+
 void Placer::update_shares() const {
   const VolumeOptions& options = context_.options;
   if (!survey_ && options.borrow_share.has_others()) {
@@ -337,7 +343,7 @@ void Placer::carry_out(Plan plan, Grade floor) {
     return fail(floor);
   }
   report(plan);
-  context_.racks_are_scarce = plan.grade != Grade::kWhole;
+  note_racks(plan.grade == Grade::kWhole);
   recoding_.note(plan);
   end_search();
   if ((replacing_ && !plan.donors.empty() && links_.leased_bytes() > borrow_allowance()) ||
@@ -366,7 +372,7 @@ void Placer::remember(std::vector<Offer*>& donors) {
 
 void Placer::fail(Grade floor) {
   layout_.set_lowest_open_grade(kAnyGrade);
-  context_.racks_are_scarce = true;
+  note_racks(/*have_room=*/false);
   const Instant now = context_.now();
   // A page-out that fails for the borrow limit says nothing of what a replacement would find.
   const bool only_this =
@@ -385,6 +391,13 @@ void Placer::fail(Grade floor) {
   }
   end_search();
   context_.wake();
+}
+
+// A search that the borrow limit has cut short says nothing of them.
+void Placer::note_racks(bool have_room) {
+  if (have_room || max_slabs_ >= context_.options.protection.width()) {
+    context_.racks_are_scarce = !have_room;
+  }
 }
 
 void Placer::end_search() {

@@ -37,6 +37,8 @@ class Placer {
 
   // The borrow limit, less what other volumes have of it.
   uint64_t borrow_allowance() const;
+  // Whether that leaves no room for another stripe.
+  bool is_at_borrow_limit() const;
   // Tells those what this one holds. It waits for the end of a search, which may have claimed more.
   void update_shares() const;
 
@@ -62,6 +64,7 @@ class Placer {
   void carry_out(Plan plan, Grade floor);
   void remember(std::vector<Offer*>& donors);
   void fail(Grade floor);
+  void note_racks(bool have_room);
   void end_search();
   void report(const Plan& plan);
 

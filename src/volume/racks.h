@@ -34,6 +34,8 @@ class Racks {
   size_t count() const { return count_; }
   // Whether those are enough for every stripe to survive the loss of one.
   bool suffice() const { return count_ >= needed(); }
+  // Whether each member could have a rack of its own.
+  bool are_one_for_each() const { return count_ == options_.protection.width(); }
   bool are_all_listed() const { return all_listed_; }
   // Whether this candidate has turned out to be the borrower's own host.
   bool is_own(const Address& address) const { return own_addresses_.contains(address); }

@@ -11,9 +11,9 @@ from harness.checks import KnownFailure, assert_same, known_failure_if
 pytestmark = pytest.mark.idle
 
 
-@pytest.mark.parametrize("limit", ["1G", pytest.param("24M", marks=pytest.mark.xfail(
-    raises=KnownFailure, reason="bug 1222: crowded copies stay so at the borrow limit"))])
-def test_so_they_survive_a_rack_and_a_host(start_cluster, start_device, limit):
+@pytest.mark.parametrize("limit, others_are_full", [("1G", False), ("24M", False), pytest.param(
+    "1G", True, marks=pytest.mark.xfail(raises=KnownFailure, reason="bug 1222: spreading needs a whole stripe"))])
+def test_so_they_survive_a_rack_and_a_host(start_cluster, start_device, limit, others_are_full):
     home, *donors = start_cluster(hosts=7, racks=3, lend="64M", slab="1M").hosts
     home.configure(borrow_limit=limit)
     home.restart()
@@ -22,6 +22,11 @@ def test_so_they_survive_a_rack_and_a_host(start_cluster, start_device, limit):
         donor.kill()
     device = start_device(home, 8 * MIB, "3")
     data = device.fill()
+    if others_are_full:
+        with contextlib.suppress(TimeoutError):  # A write that was late may have taken one more.
+            wait_until(lambda: device.status()["leased_bytes"] == 24 * MIB, "it has no stripe to spare", seconds=5)
+        for donor in *first, *second:
+            donor.lend(str(donor.lent_bytes()))
     for donor in third:
         donor.restart()
 
