@@ -435,7 +435,7 @@ A second reader, who wrote none of these changes, read each against its old form
 | M11 | **A narrower promise:** from a third host, `forget` frees only that host's slabs. The old one contradicted X3. No test of it was eased. |
 | The judge | Stricter in five ways, with no rule removed. |
 | The pager's guests on 7.x, and Linux 6.18 for its other tests | Stricter on short discards, on a kernel that lacks the flaw. The product refuses 6.12, and that is tested. `attach_and_let_go` needs `--trust-io-uring`, as a user would. |
-| The package's test: ublk for loop devices, on 7.x | Stricter: pages must outlive every process. **Weaker** in that the package is no longer installed on Debian 12's own kernel. Podman and Docker are still checked there only with the pager, which is no longer the default. |
+| The package's test: ublk for loop devices, on 7.x | Stricter: pages must outlive every process. **Weaker** in that the package is no longer installed on Debian 12's own kernel. Podman and Docker were checked there only with the pager, and now are with both engines. |
 | Kubernetes' test takes an engine | The pager's checks are the same, but run only when asked for. Under swap, nothing stands for a container's own protection and borrow limit. |
 | Moved fixtures, `lose_all_pages`, `signal_donors`, the timed wait's stop | The same. |
 | A takeover's stall of 2 to 6 s is an expected failure (bug 932) | **Weaker: eased after failures, with no fix tried.** The reason holds, since the release stalls as long on crowded cores. The excuse now goes only as far as the guest was slow to fill its memory. A change that slowed both would still pass. |
@@ -448,7 +448,31 @@ A second reader, who wrote none of these changes, read each against its old form
 
 | test | change | a second reader's verdict |
 |---|---|---|
-| `RemembersWhichCopiesAreDamaged`, `ATornSlabWithWrongBytesNeverCountsAsProtection` | They asserted bug 362 itself. | As strict for their property. No case now checks that a slab which cannot be mended stays degraded. |
+| `RemembersWhichCopiesAreDamaged`, `ATornSlabWithWrongBytesNeverCountsAsProtection` | They asserted bug 362 itself. | As strict for their property. That a slab which cannot be mended stays degraded went unchecked until `CannotBeMended` was added. |
 | Five scenes of `open_bugs.sh` | Moved when their bugs were fixed. | As strict. |
 | The pager's case in `test_daemon_reload.py` | Boots 7.x, since the pager refuses 6.12. | As strict. |
 | `one_stripe` in `test_old_state.py` | Puts back a stripe that has changed ([why](bug-1033-a-kill-left-the-witnesses-behind.md)). | As strict. |
+
+## Since 03bdda3
+
+A second reader, who wrote none of these changes, read each against its old form, and ran none of them. Tests that were only added are left out.
+
+| change | verdict |
+|---|---|
+| The judge, up to e2fe245b | Stricter. A reclaim no longer counts toward a loss, nor does a slow disk excuse one or a dropped slab. A program's promises hold again once it is whole. The last sweep may not stall, reclaims that nobody ordered are timed, and under 1 MiB left behind counts. |
+| The judge counts unparked slabs toward a partial reclaim | **Slightly weaker,** after a false alarm. It goes by the fall in parked bytes, so parked slabs that are deleted between its two looks count too. Lending past the offer and the 2 s are judged as before. |
+| `attacks.py`, `harness/debian.py` | The same checks. |
+| `fleet.py`, Kubernetes' `checks.py` | Unchanged since 03bdda3. Read against ac820ce, they bear out the rows above. |
+| The guest `lost_programs`, against the pager's scenario | **Weaker.** It has 4 programs for 36, and turns rseq off for bug 1068. One must get `SIGBUS`, but the others are killed after 20 s, so they could hang unnoticed and make no last check. It adds the report's status, the kernel's log and a later job. |
+| The package's test runs Podman, Docker and a service on swap too | Stricter. Docker's container is known by name. A container's own borrow limit is still checked only under the pager. |
+| That test and `killed_service.sh` kill the child of the service's main process | As strict: that child is now the agent. In `killed_service.sh` a late successor is a failure, and no longer excused. |
+| `test_run_signals.py` resets an ignored `SIGHUP` | As strict: under `nohup` one test could not pass, and the other could not fail. |
+| Marks taken off: bugs 369, 801, 830, 1051, 1060, 1063, 1065, 1095, 1100, 1101, 1200 to 1203 and 1220 to 1222 | Stricter: each case must pass. Where a part is left, another case is expected to fail. |
+| `holds_the_limit_through_one_large_fallocate` is an expected failure | **Weaker, as the product is:** the fix of bug 370 gave wrong bytes, and was undone. Only the peak is excused, after the bytes are checked. |
+| `WriteGateTest`, for writes that give way to an ending | **It follows the product:** cgroup v1 no longer waits (bug 830), so that half is gone. No write may fail without a stuck ending, nor count as standing still in its first second. |
+| `test_crowded_renewal.py` is replaced | Stricter: the pool's room is set, the pool may not fill, and it must pass. It watches up to the renewal's first outcome, where it watched for 40 s. |
+| `inner_runaway.sh` | Stricter: the worker must die. For the larger one, the agent's log stands in for the kernel's count. |
+| `call_waits_without_an_agent` is split in two | As strict for the call. `thread_waits_for_its_rseq_area` is **slightly weaker:** any status but `SIGSEGV`'s passes, where the old scene failed on it. |
+| `stranded_scan.sh` waits while pages move, not for 60 s | **Eased** before it was first committed. A job that only crawls passes, within the guest's 600 s. One that stands still does not. |
+| `test_rack_and_host.py` waits for a write to the third rack, not a lease | Stricter, since it must pass. The time before that rack is found has an expected failure; that between its lease and the first write has no case. |
+| `test_local_disk.py` looks only at slab files; `test_forget.py` starts a device first; `changed_socket.sh`, `owners_drop_in.sh`, `hung_disk.sh` | The first two are as strict: an empty note, or the donor's own address, would have satisfied them. The others check more. |

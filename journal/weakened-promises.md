@@ -47,15 +47,15 @@ That reading's 43 further promises are now in [the list](../docs/promises.md). M
 |---|---|
 | G6 | Bugs 838, 839 and 460 |
 | G7 | **Bug 1066,** new. The sixteenth is the error of the kernel's own counts. |
-| G13, G17 | **Bug 1063,** new. G13 holds: pinned pages stay. |
+| G13, G17 | Restored, by the fix of bug 1063. G13 holds: pinned pages stay. |
 | G12: `lost_pages` is `null` | No gap: it claims nothing, and the areas show the loss. A guest now holds the report's status against the real one. |
-| F19: only the sum | Bug 848 for the sum. Each limit alone is **weaker:** a swap device cannot tell whose page it is given. The list now states that equal. |
+| F19: only the sum | The sum is restored, by the fix of bug 848. Each limit alone is **weaker:** a swap device cannot tell whose page it is given. The list now states that equal. |
 | F4 | Bug 363, and **bug 1068,** new |
 | X4 | Restored, with a scenario and a guest. That a container can make its neighbours wait is **bug 1064,** new. |
-| L2 | **Bug 1065,** new |
+| L2 | **Bug 1065:** fixed for an orderly stop, and open for an agent that is killed |
 | W6 | **Bug 1062,** new. Its expected failure now has a bound. |
 | W7 | Restored: the timed test holds the 30 s again. A slower processor is bug 380. |
-| W9 | Bugs 381 and 992 |
+| W9 | Restored, by the fixes of bugs 381 and 992 |
 | W1 | Bugs 370, 440 and 443, which the row now names. |
 | F24's 1.5 times; F25's "has room" | No gap: the rows are stronger than volume.md, and are judged as they stand. F25 now names that page's exceptions. |
 
@@ -89,7 +89,7 @@ That reading's 43 further promises are now in [the list](../docs/promises.md). M
 | `swap/test_shortage`, the small flood | Restored: it must pass. |
 | `swap/test_server_faults`, a loop device | Bug 366. It excuses any failed check, but `check_server` holds the same scene to `SIGBUS`. |
 | `swap/test_open_bugs` | Bugs 460 to 463. Each excuses one symptom. |
-| `swap/test_program_hazards` | Bug 370. It excuses only `ENOMEM`. |
+| `swap/test_program_hazards` | Bug 370. It excuses only `ENOMEM`. The scene that holds the limit through such a call is an expected failure again, since its fix was undone. |
 | `swap/test_adviser`, the file scan | Bug 1062 |
 | `device/test_waiting_requests` | Bug 346 |
 | `operations/test_reboots` | Bug 57 |
@@ -112,8 +112,8 @@ That reading's 43 further promises are now in [the list](../docs/promises.md). M
 | a301e564: G6 until `swap off` | As strict. W12 needs the raised limit. |
 | 4007df85: P5 from the last sighting | As strict: a volume that is seen later was alive. |
 | 45a3d396: the hostile donor | As strict, with one more read. |
-| a98fbb03: G8's donors are paused; no empty disk; four scenarios | G8 is as strict on what the program needs, since a page that was out would stall it. The rest is bug 367. An emptied disk is outside the fault model for a lasting volume. The four are restored, `beyond` by the guest that loses programs. |
+| a98fbb03: G8's donors are paused; no empty disk; four scenarios | G8 is as strict on what the program needs, since a page that was out would stall it. The rest is bug 367. An emptied disk is outside the fault model for a lasting volume. The four are restored, `beyond` by the guest that loses programs ([its verdict](test-changes.md#since-03bdda3)). |
 | f2bbbed5: `swap_freed` | Restored to 28%. Counting resident memory is right, since a resident page may keep its slot. |
 | 2fe864de: the pager's hazards | **Weaker, as the pager is:** bugs 62 and 319, as above. |
 | 0d86943d: tests of the measured budget | They went with what they tested. See `unsaved_limit` above. |
-| fa9267db: the package and Kubernetes | Kubernetes is restored: swap is its default. The package's test of Podman and Docker still names the pager, which is **weaker.** |
+| fa9267db: the package and Kubernetes | Kubernetes is restored: swap is its default. So is the package's test of Podman and Docker, which runs with both engines. |
