@@ -9,10 +9,13 @@ Status: partly fixed. Found by: an independent check of the operator's tools.
 The network then stops, and systemd's own `swapoff` waits out three timeouts. The server ignores the last `SIGTERM`, which costs more.
 
 **Fix.** At a shutdown, `after-stop` tries again for as long as other services or scopes are stopping, and once more after that.
-`spillway-shutdown.service` stops after all ordinary services and before systemd's own `swapoff`, and uses `--force`. An earlier force would take pages from programs that are still saving their work.
 
-**What is left.** A job that still runs while its donors are dead waits for its pages, so it can use up its own timeouts for stopping.
+**What is left.** Dead donors, and a job that is ordered to stop after Spillway, still delay the shutdown.
 
-**Cost.** If `swap off` is refused, the network stays up until the slowest of those units has stopped. A paged unit with `DefaultDependencies=no` that outlasts the network can get `SIGBUS`, where it used to hang.
+**Tried, and undone.** A unit that stopped after all ordinary services, and before systemd's own `swapoff`, used `--force`. Both scenes then shut down without a stall.
+But [pods still run then, and lost pages](bug-1231-shutdown-took-a-pods-pages.md). Forcing only while no paged cgroup has a process spared those, but not an unpaged program that has mapped a paged one's file.
+A slow shutdown is the lesser harm.
 
-**Tests.** `tests/package/test_shutdown.py` and `test_late_shutdown.py`, where what is left is an expected failure.
+**Cost.** If `swap off` is refused, the network stays up until the slowest of those units has stopped.
+
+**Tests.** `tests/package/test_shutdown.py`. What is left has two expected failures in `test_late_shutdown.py`.

@@ -8,9 +8,9 @@ Status: partly fixed. Found by: an independent check of the operator's tools.
 **Cause.** `raise_unit` leaves the raised limit in `/run/systemd/system.control/UNIT.d/50-MemoryMax.conf`. At a reload, a drop-in whose name sorts later outranks that,
 as `override.conf` does, and one of the same name in `/etc/systemd/system.control` hides it.
 
-**Fix.** If one of the owner's drop-ins would win, the raised limit is also copied to `zz-spillway-PROPERTY.conf`, which goes when the unit gets its own limit back.
+**Fix.** The file of `set-property` is [renamed](bug-1230-raised-limit-outranks-the-owners.md). If another of the owner's drop-ins would win, the raised limit is also copied to `zz-spillway-PROPERTY.conf`.
+Both are undone when the unit gets its own limit back.
 
-**What is left.** That copy also outranks what the owner sets while Spillway is stopped. So a reload then takes such a unit back to its total, and kills it if it has been given more and has grown past that.
-The exact way, renaming the owner's file, would need to write under `/etc`, which the service may not.
+**What is left.** That copy also outranks a later edit of the owner's drop-in, so the unit keeps its total as its limit until Spillway is back, or the host reboots. An edit of the unit's own file waits as long.
 
 **Test.** `tests/package/test_owners_drop_in.py`, where what is left is an expected failure.

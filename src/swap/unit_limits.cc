@@ -19,6 +19,8 @@ namespace {
 
 using Properties = std::map<std::string, std::string>;
 
+constexpr std::array kRaisedProperties = {"MemoryMax", "MemoryHigh"};
+
 struct RaisedUnit {
   std::string cgroup;
   uint64_t cgroup_id = 0;
@@ -52,19 +54,33 @@ Path last_drop_in_of(const RaisedUnit& unit, const std::string& property) {
   return drop_in_of(unit, property).replace_filename(fmt::format("zz-spillway-{}.conf", property));
 }
 
-// A reload reads drop-ins by name, and one under /etc hides its namesake. The copy is made only
-// where it is needed, since it would also outlast a later `set-property` of the owner's.
+// Where the owner's `set-property` writes. At a reload, that hides ours.
+Path lasting_drop_in_of(const RaisedUnit& unit, const std::string& property) {
+  return fmt::format("/etc/systemd/system.control/{}.d/50-{}.conf", unit.name().string(), property);
+}
+
+// A name for it that is read just before ours. It still holds after a reboot, and the owner's next
+// `set-property` outranks both.
+Path set_aside(Path drop_in) {
+  return drop_in.replace_filename(drop_in.stem().string() + "-own.conf");
+}
+
+// A reload reads drop-ins by name. The copy is made only where it is needed, since it also outranks
+// what the owner writes later.
 Status keep_through_reloads(const RaisedUnit& unit, const Properties& raised) {
   TRY_ASSIGN(std::string listed, output_of({"/bin/systemctl", "show", "--value",
                                             "--property=DropInPaths", "--", unit.name()}));
   std::erase_if(listed, [](char letter) { return letter == '\n' || letter == '"'; });
   for (const auto& [property, value] : raised) {
     const Path ours = drop_in_of(unit, property);
+    const Path lasting = lasting_drop_in_of(unit, property);
+    const bool hides = ::rename(lasting.c_str(), set_aside(lasting).c_str()) < 0 &&
+                       ::access(lasting.c_str(), F_OK) == 0;
     const auto wins = [&ours, &name = property](const Path& other) {
-      return other.parent_path() != ours.parent_path() && other.filename() >= ours.filename() &&
+      return other.parent_path() != ours.parent_path() && other.filename() > ours.filename() &&
              read_file(other).value_or(name).find(name) != std::string::npos;
     };
-    if (std::ranges::any_of(split(listed, ' '), wins)) {
+    if (hides || std::ranges::any_of(split(listed, ' '), wins)) {
       TRY_ASSIGN(const std::string text, read_file(ours));
       TRY(replace_file(last_drop_in_of(unit, property), text));
     }
@@ -229,6 +245,10 @@ bool has_unit_limits_to_give_back() {
 
 void give_unit_limits_back() {
   for (RaisedUnit& unit : units_that_are_due()) {
+    for (const char* property : kRaisedProperties) {  // For now, `cat` may look for either name.
+      const Path lasting = lasting_drop_in_of(unit, property);
+      (void)!::link(set_aside(lasting).c_str(), lasting.c_str());
+    }
     forget_what_the_owner_has_set_since(unit);
     if (!unit.own.empty()) {
       (void)set_properties(unit, own_limits_now(unit));  // A transient unit may be gone.
@@ -238,8 +258,12 @@ void give_unit_limits_back() {
         }
       }
     }
-    for (const char* property : {"MemoryMax", "MemoryHigh"}) {
+    for (const char* property : kRaisedProperties) {
       ::unlink(last_drop_in_of(unit, property).c_str());
+      if (const Path lasting = lasting_drop_in_of(unit, property);
+          ::access(lasting.c_str(), F_OK) == 0) {
+        ::unlink(set_aside(lasting).c_str());
+      }
     }
     ::unlink((kRaisedUnits / unit.name()).c_str());
   }

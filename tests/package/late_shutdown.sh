@@ -67,15 +67,32 @@ with_a_job_that_stops_after_spillway() {
   shut_down
 }
 
-# The job's last command reads its file.
-with_a_job_that_waits_for_dead_donors() {
+# As a pod does, it runs on when all services have stopped. Its donors are silent until then.
+with_a_job_that_outlasts_the_services() {
   start_host swap
   judge_the_shutdown
-  add_unit timed 'sh -c "systemctl show job --property Result | grep timeout && sh /root/conclude 3"' Before=job.service
+  cat >/root/judge <<END
+kill -CONT $(cat "$others"/host*/agent.pid | xargs)
+touch /run/late
+timeout 60 sh -c 'until grep --quiet ended /run/answer; do sleep 1; done'
+cat /run/answer >/dev/ttyS0
+test "\$(xargs </run/answer)" = 'ok ok ended'
+sh /root/conclude \$?
+END
+  add_unit late 'sh /root/judge' DefaultDependencies=no Before=swap.target After=dev-ublkb{0..3}.swap \
+    Conflicts=shutdown.target
   systemctl daemon-reload
-  systemctl start timed
-  start_job 'cmp /dev/shm/file /var/tmp/copy; true' --property TimeoutStopSec=15
+  systemctl start late
+  echo 'attach_under = "/sys/fs/cgroup/system.slice"' >>"$config"
+  systemctl restart spillway
+  systemd-run --quiet --unit job --property MemoryMax=32M --property DefaultDependencies=no \
+    --property StandardOutput=append:/run/answer --property 'ExecStopPost=echo ended' \
+    sh -c '(until [ -e /run/go ]; do sleep 0.3; done; echo grow 64
+      until [ -e /run/late ]; do sleep 0.3; done; echo check) | puppet'
+  eventually status_says '.containers != []'
+  touch /run/go
+  eventually grep --quiet ok /run/answer
   # shellcheck disable=SC2046
-  kill -KILL $(cat "$others"/host*/agent.pid)
+  kill -STOP $(cat "$others"/host*/agent.pid)
   shut_down
 }

@@ -39,15 +39,22 @@ stop_and_reload() {
   systemctl show job --property MemoryMax
 }
 
-# The later limit is over the total of 256 MiB.
+raise_by_property() { systemctl set-property job MemoryMax=400M; }
+raise_by_edit() { sed --in-place s/32M/400M/ /etc/systemd/system/job.service.d/override.conf; }
+
+# later_limit_outlasts_a_reload RAISE: past the total of 256 MiB.
 later_limit_outlasts_a_reload() {
   systemctl stop spillway
-  systemctl set-property job MemoryMax=400M
+  "$1"
   systemctl daemon-reload
   local limit
   limit=$(systemctl show --value --property MemoryMax job)
   ((limit != 256 << 20)) || bug_shows "the reload has put the total back"
   ((limit == 400 << 20))
+  systemctl start spillway
+  eventually test ! -e /run/spillway-raised-units
+  systemctl daemon-reload
+  [ "$(systemctl show --value --property MemoryMax job)" = "$limit" ] || fail "$(systemctl cat job)"
 }
 
 # The owner's limit must come back once the job is paged again, and stay.
@@ -59,4 +66,5 @@ stop_reload_and_start() {
     [ "$(systemctl show --value --property MemoryMax job)" = $((32 << 20)) ] || fail "$(systemctl cat job)"
     systemctl daemon-reload
   done
+  [ -z "$(find /etc/systemd /run/systemd -name '*-own.conf' -o -name 'zz-spillway-*')" ] || fail "a drop-in is left"
 }

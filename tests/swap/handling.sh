@@ -48,7 +48,8 @@ swap_off_is_killed() {
 swap_off_tells_systemd() {
   local unit=/sys/fs/cgroup/job.service
   mkdir -p /run/systemd/system $unit
-  printf '#!/bin/sh\necho "$*" >/tmp/told\n' >/bin/systemctl
+  # shellcheck disable=SC2016
+  printf '#!/bin/sh\n[ "$1" = show ] || echo "$*" >/tmp/told\n' >/bin/systemctl
   chmod +x /bin/systemctl
   echo 8M >$unit/memory.max
   sleep 1000 &
