@@ -79,10 +79,9 @@ cat /run/answer >/dev/ttyS0
 test "\$(xargs </run/answer)" = 'ok ok ended'
 sh /root/conclude \$?
 END
-  add_unit late 'sh /root/judge' DefaultDependencies=no Before=swap.target After=dev-ublkb{0..3}.swap \
+  add_unit judge 'sh /root/judge' DefaultDependencies=no Before=swap.target After=dev-ublkb{0..3}.swap \
     Conflicts=shutdown.target
   systemctl daemon-reload
-  systemctl start late
   echo 'attach_under = "/sys/fs/cgroup/system.slice"' >>"$config"
   systemctl restart spillway
   systemd-run --quiet --unit job --property MemoryMax=32M --property DefaultDependencies=no \
