@@ -29,7 +29,8 @@ where `read` does not reach. If it is blank and the file's ctime has changed, th
 **Cost.** Four stores and a multiplication for each cell that changes, and 12 KiB and one segment for each volume. The state's version stays 1.
 
 **A folder with no witness** still looked like an upgrade: a copy that ac820ce had left, or one whose `witness` was deleted. Now a volume that has had that file needs it.
-That it has had one is told by `origin`, and by an empty file in its folder on local disk, which a worker makes so that a frozen disk holds up no revival.
+That it has had one is told by `origin`, and by an empty file in its folder on local disk, which a thread of its own makes, so that a frozen disk holds up no revival.
+At first one of the disk's workers did, and an upgrade beside a frozen file system then left an eighth of the local pages waiting (`test_an_upgrade_reads_from_a_frozen_disk`).
 It costs a volume whose `witness` alone is deleted, as with any other of its files. With the real ac820ce, a copy from before the upgrade is refused, and going back and forth still works.
 
 **What donors know** is not enough. They hear of no trim and of no page on local disk. The epoch that they keep rises only with a new connection, and the slabs that they list change only with a new stripe.

@@ -1,6 +1,7 @@
 #include "borrower/local_disk.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -10,6 +11,13 @@ namespace {
 constexpr Duration kBusyFolderPoll = 10ms;
 constexpr Duration kDeletionPoll = 500ms;
 constexpr Duration kRestAfterFailedMove = 30s;
+
+// It looks first, since even a call that finds the file would wait for a frozen file system.
+void leave_note(const Path& file) {
+  if (::access(file.c_str(), F_OK) != 0) {
+    std::ignore = write_file(file, "", 0600);
+  }
+}
 
 }  // namespace
 
@@ -77,7 +85,7 @@ Status LocalDisk::start_move(const Path& disk_directory) {
     }
   }));
   if (const std::optional<Path> note = state_.witness_note_in(disk_directory)) {
-    disk_.leave_note(*note);
+    note_writer_.add_task([file = *note] { leave_note(file); });
   }
   has_folder_ = true;
   set_limit(limit_);

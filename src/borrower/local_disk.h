@@ -40,6 +40,7 @@ class LocalDisk {
   std::unique_ptr<Timer> retry_;
   std::unique_ptr<Timer> deletion_check_;
   std::shared_ptr<Instant> next_rescue_at_ = std::make_shared<Instant>();
+  Worker note_writer_{"disk"};  // Its own, or a frozen file system would hold up reads behind it.
 };
 
 }  // namespace spillway

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/statvfs.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -285,15 +284,6 @@ Status DirectDisk::move_to(const Path& folder, std::function<void(Status)> done)
     load_files();
   }
   return {};
-}
-
-// It looks first, since even a call that finds the file would wait for a frozen file system.
-void DirectDisk::leave_note(const Path& file) {
-  lanes_.back().worker.add_task([file] {
-    if (::access(file.c_str(), F_OK) != 0) {
-      std::ignore = write_file(file, "", 0600);
-    }
-  });
 }
 
 bool DirectDisk::has_deleted_files() const {

@@ -28,8 +28,6 @@ class DirectDisk final : public Disk {
   // In place of keep_in(), for a folder that may change. Each call takes the lasting files to this
   // one, and then calls `done`, unless it fails at once: with EWOULDBLOCK if the folder is in use.
   Status move_to(const Path& folder, std::function<void(Status)> done);
-  // Has a worker make this empty file, if it can and there is none.
-  void leave_note(const Path& file);
   // Whether a lasting file has been deleted, and no move is under way that would give it a name.
   bool has_deleted_files() const;
   // Until end_search(), move_to() also reads the files that an earlier process has left there,

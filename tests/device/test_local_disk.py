@@ -3,7 +3,9 @@
 import fcntl
 import os
 import struct
+import subprocess
 
+import nbd
 import pytest
 
 from harness import MIB, PAGE, wait_until
@@ -90,6 +92,27 @@ def test_a_write_that_hangs_there_holds_up_no_revival(cluster, state, start_devi
     finally:
         device.kill()  # Closing would wait for the disk.
     assert hung.process.poll() is None
+
+
+@needs_root
+def test_an_upgrade_reads_from_a_frozen_disk(cluster, state, start_device, freezable_disk):
+    freeze = freezable_disk(cluster[0])
+    for donor in cluster[1:]:
+        donor.lend("0")
+    device = start_device(cluster[0], 32 * MIB, state=state)  # A slab for each worker.
+    data = device.fill()
+    [note] = wait_until(lambda: list(cluster[0].directory.glob("mount/volumes/*/witnessed")), "it is noted")
+    device.kill()
+    note.unlink()
+    freeze()
+    device = start_device(cluster[0], 32 * MIB, state=state)
+    try:
+        client, page = device.connect(), nbd.Buffer(PAGE)
+        read = client.aio_pread(page, 30 * MIB)  # The first file may wait to give a spare slab back.
+        wait_until(lambda: client.poll(100) and client.aio_command_completed(read), "the last slab is read")
+        assert page.to_bytearray() == data[30 * MIB:][:PAGE]
+    finally:
+        subprocess.run(["fsfreeze", "-u", cluster[0].directory / "mount"], check=True)
 
 
 @needs_root
