@@ -1,0 +1,41 @@
+"""Copies that spread over a rack that has returned end within the borrow limit."""
+
+import contextlib
+
+import pytest
+
+from harness import MIB, wait_until
+from harness.checks import KnownFailure, assert_same, known_failure_if
+
+pytestmark = pytest.mark.idle
+
+LIMIT = 48 * MIB
+
+
+@pytest.mark.parametrize("slab", ["1M", pytest.param("2M", marks=pytest.mark.xfail(
+    raises=KnownFailure, reason="bug 1250: spreading onto larger slabs stays past the borrow limit"))])
+def test_the_volume_ends_within_its_limit(start_cluster, start_device, slab):
+    home, *donors = start_cluster(hosts=7, racks=3, lend="128M", slab="1M").hosts
+    home.configure(borrow_limit=str(LIMIT))
+    home.restart()
+    away = [one for one in donors if one.rack == donors[0].rack]
+    for donor in away:
+        donor.kill()
+    device = start_device(home, LIMIT // 3, "3")
+    data = device.fill()
+    for donor in away:
+        donor.configure(slab=slab)
+        donor.restart()
+
+    def has_spread():
+        status = device.status()
+        return status["makeshift_bytes"] + status["degraded_bytes"] == 0
+
+    def is_within_limit():
+        return device.status()["leased_bytes"] <= LIMIT
+
+    for condition, what in (has_spread, "the pages have spread"), (is_within_limit, "the old slabs are free"):
+        with contextlib.suppress(TimeoutError):
+            wait_until(condition, what, seconds=20)
+    assert_same(device.read(), data)
+    known_failure_if(not is_within_limit())
