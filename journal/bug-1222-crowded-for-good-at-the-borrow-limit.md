@@ -14,7 +14,7 @@ A search that the limit has cut short no longer counts as a lack of racks.
 
 **Cost.** It passes the limit by a stripe or so meanwhile.
 
-**What is left.** Spreading needs room for a whole stripe. If only the rack that has returned has any, the pages stay crowded, and only `makeshift_bytes` shows it.
+**What is left.** Spreading needs room for a whole stripe. If only the rack that has returned has any, or its slabs are too large for the limit, the pages stay crowded, and only `makeshift_bytes` shows it.
 To replace one member in place would do, and was not tried. Nor was it tested whether page-outs that wait all the time can keep the search from its turn.
 
 **Tests.** `Spreading`, and `device/test_spreading_at_the_borrow_limit`, whose case at the limit fails without the fix. Its case of full racks is expected to fail.

@@ -222,9 +222,9 @@ uint64_t Layout::leased_bytes_to_replace(Grade floor) const {
   const auto is_leaving = [](Member& one) { return one.standing == Standing::kLeaving; };
   uint64_t bytes = 0;
   for_each_stripe([&](const Stripe& stripe) {
+    const bool is_spreading = &stripe == source_ && stripe.has_all_spares_in_one_rack();
     const bool goes = stripe.is_degraded() || stripe.members_where(is_leaving) != 0 ||
-                      (stripe.grade() < floor &&
-                       (stripe.is_last_resort() || stripe.has_all_spares_in_one_rack()));
+                      (stripe.grade() < floor && (stripe.is_last_resort() || is_spreading));
     bytes += goes ? stripe.leased_bytes() : 0;
   });
   return bytes;

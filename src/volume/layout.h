@@ -68,7 +68,7 @@ class Layout {
   // Null unless there is one, and it has room now.
   Stripe* merge_target_for(const Stripe& source) const;
   // Of the stripes that are degraded, or on a donor that drains; or are below `floor`, and last
-  // resorts or with all their spares in one rack.
+  // resorts or the source, with all its spares in one rack.
   uint64_t leased_bytes_to_replace(Grade floor) const;
   // It takes fewer if the rest are the last of the room, but at least one.
   std::vector<uint32_t> take_rows(Stripe& stripe, uint32_t count);

@@ -96,6 +96,7 @@ def test_a_write_that_hangs_there_holds_up_no_revival(cluster, state, start_devi
 
 @needs_root
 def test_an_upgrade_reads_from_a_frozen_disk(cluster, state, start_device, freezable_disk):
+    cluster[0].configure(disk_limit="32M")  # To give back a spare slab would wait for the disk too.
     freeze = freezable_disk(cluster[0])
     for donor in cluster[1:]:
         donor.lend("0")
@@ -107,10 +108,11 @@ def test_an_upgrade_reads_from_a_frozen_disk(cluster, state, start_device, freez
     freeze()
     device = start_device(cluster[0], 32 * MIB, state=state)
     try:
-        client, page = device.connect(), nbd.Buffer(PAGE)
-        read = client.aio_pread(page, 30 * MIB)  # The first file may wait to give a spare slab back.
-        wait_until(lambda: client.poll(100) and client.aio_command_completed(read), "the last slab is read")
-        assert page.to_bytearray() == data[30 * MIB:][:PAGE]
+        client, found = device.connect(), nbd.Buffer(len(data))
+        read = client.aio_pread(found, 0)
+        wait_until(lambda: any(client.poll(1) and client.aio_command_completed(read) for _ in range(100)),
+                   "every slab is read")
+        assert_same(found.to_bytearray(), data)
     finally:
         subprocess.run(["fsfreeze", "-u", cluster[0].directory / "mount"], check=True)
 

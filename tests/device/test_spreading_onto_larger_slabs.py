@@ -5,15 +5,14 @@ import contextlib
 import pytest
 
 from harness import MIB, wait_until
-from harness.checks import KnownFailure, assert_same, known_failure_if
+from harness.checks import assert_same
 
 pytestmark = pytest.mark.idle
 
 LIMIT = 48 * MIB
 
 
-@pytest.mark.parametrize("slab", ["1M", pytest.param("2M", marks=pytest.mark.xfail(
-    raises=KnownFailure, reason="bug 1250: spreading onto larger slabs stays past the borrow limit"))])
+@pytest.mark.parametrize("slab", ["1M", "2M"])
 def test_the_volume_ends_within_its_limit(start_cluster, start_device, slab):
     home, *donors = start_cluster(hosts=7, racks=3, lend="128M", slab="1M").hosts
     home.configure(borrow_limit=str(LIMIT))
@@ -38,4 +37,4 @@ def test_the_volume_ends_within_its_limit(start_cluster, start_device, slab):
         with contextlib.suppress(TimeoutError):
             wait_until(condition, what, seconds=20)
     assert_same(device.read(), data)
-    known_failure_if(not is_within_limit())
+    assert is_within_limit()
