@@ -39,6 +39,14 @@ uint64_t free_swap() {
   return host.freeswap * host.mem_unit;
 }
 
+uint64_t pinned_by_processes(const Cgroup& cgroup) {
+  uint64_t bytes = 0;
+  for (const pid_t process : cgroup.processes()) {
+    bytes += status_number(live_thread_of(process).value_or(process), "VmPin") * kKiB;
+  }
+  return bytes;
+}
+
 // A container that is paged already loses none of its terms to an `attach` that names no others.
 void keep_unnamed_terms(Record& record, const Record& earlier) {
   if (!record.sizes.has_total()) {
@@ -227,9 +235,7 @@ void AdvisedContainer::count_pinned_pages() {
   seen_.pinned = 0;
   if (seen_.now - wait_explained_at_ >= kStuckForGood && owner_checked_at_ == seen_.now &&
       check_surroundings(*cgroup_)) {
-    for (const pid_t process : cgroup_->processes()) {
-      seen_.pinned += status_number(live_thread_of(process).value_or(process), "VmPin") * kKiB;
-    }
+    seen_.pinned = pinned_by_processes(*cgroup_);
   }
 }
 
@@ -322,8 +328,13 @@ void AdvisedContainer::note_imposed(uint64_t limit) {
 // To take that part back would get the container killed. So the loan is late instead.
 void AdvisedContainer::choose_locked_loan() {
   const Allowance own{.limit = allowance().limit, .total = Cgroup::kUnlimited};
-  const uint64_t unpageable =
-      minus_or_zero(seen_.charges.resident, seen_.usage.evictable + seen_.usage.droppable);
+  if (record_.loan != 0 && seen_.now - pins_read_at_ >= kOwnerCheckInterval) {
+    pins_read_at_ = seen_.now;
+    pinned_during_loan_ = pinned_by_processes(*cgroup_);
+  }
+  const uint64_t unpageable = minus_or_zero(
+      seen_.charges.resident,
+      minus_or_zero(seen_.usage.evictable, pinned_during_loan_) + seen_.usage.droppable);
   const uint64_t margin = own.resident() - own.throttle_from();
   const bool fills_limit = unpageable + margin > own.throttle_from();
   locked_loan_ = fills_limit
@@ -547,7 +558,8 @@ void AdvisedContainer::update_record() {
 // left in a tmpfs can be past its total too.
 void AdvisedContainer::carry_out_verdict() {
   const bool is_doomed = advice_.verdict != Verdict::kLive && !is_being_killed_ && process_ != 0;
-  if ((is_doomed || owner_checked_at_ == seen_.now) && inner_killer_.relieve(*cgroup_)) {
+  if ((is_doomed || owner_checked_at_ == seen_.now || inner_killer_.is_busy()) &&
+      inner_killer_.relieve(*cgroup_)) {
     usage_read_at_ = {};
   } else if (is_doomed) {
     kill(advice_.verdict);
@@ -573,6 +585,7 @@ void AdvisedContainer::kill(Verdict verdict) {
 }
 
 void AdvisedContainer::grant(uint64_t bytes) {
+  pins_read_at_ = {};
   granted_ = bytes;
   record_.loan = std::max(record_.loan, bytes);
   next_look_ = {};

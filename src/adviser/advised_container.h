@@ -105,6 +105,7 @@ class AdvisedContainer {
   uint64_t granted_ = 0;
   uint64_t locked_loan_ =
       0;  // What it keeps of a loan, granted or not, for pages that cannot leave.
+  uint64_t pinned_during_loan_ = 0;
   uint64_t withheld_ = 0;
   uint64_t room_for_fallocate_ = 0;
   uint64_t room_to_end_ = 0;
@@ -122,6 +123,7 @@ class AdvisedContainer {
   bool has_started_aging_ = false;
   Instant next_look_{};
   Instant usage_read_at_{};
+  Instant pins_read_at_{};
   Instant saved_at_{};
   Instant loan_in_order_at_ = monotonic_now();
   Instant owner_checked_at_{};

@@ -15,6 +15,7 @@
 #include "adviser/growth_brake.h"
 #include "adviser/homecoming.h"
 #include "adviser/settings.h"
+#include "adviser/shield_note.h"
 #include "container/cgroups/hierarchy.h"
 #include "container/cgroups/oom_shield.h"
 #include "container/openings.h"
@@ -159,6 +160,7 @@ Status Guard::add(const Path& path) {
     wards_.push_back({std::move(cgroup)});
     return {};
   }
+  restore_noted_oom_scores(cgroup);
   TRY_ASSIGN(Fd limit, open_file(cgroup.limit_file(), O_RDONLY));
   TRY_ASSIGN(Fd swap_limit, open_file(cgroup.folder() / kSwapMax, O_RDWR));
   wards_.push_back({std::move(cgroup), std::move(limit), std::move(swap_limit)});
@@ -234,8 +236,12 @@ void Guard::prepare_for_limit(Ward& ward, pid_t opener) {
   }
   open_swap(ward);
   if (may_be_stuck) {
-    ward.shield ? ward.shield->extend()
-                : void(ward.shield = std::make_unique<OomShield>(ward.cgroup));
+    if (ward.shield) {
+      ward.shield->extend();
+    } else {
+      note_oom_scores(ward.cgroup);
+      ward.shield = std::make_unique<OomShield>(ward.cgroup);
+    }
     ward.writers.insert(opener);
     ward.shield_until = monotonic_now() + kPatienceWithWriter;
   }
@@ -250,6 +256,7 @@ void Guard::lower_shield(Ward& ward) const {
   ward.shield->lower(now);
   if (ward.shield->is_gone(now)) {
     ward.shield.reset();
+    forget_oom_scores(ward.cgroup);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "adviser/inner_limits.h"
 
+#include <linux/oom.h>
 #include <spdlog/spdlog.h>
 #include <sys/sysinfo.h>
 #include <sys/xattr.h>
@@ -8,10 +9,12 @@
 
 #include "adviser/meter.h"
 #include "adviser/settings.h"
+#include "adviser/shield_note.h"
 #include "base/text.h"
 #include "container/cgroups/cgroup_walk.h"
 #include "container/procfs.h"
 #include "os/pidfd.h"
+#include "os/swap_safety.h"
 
 namespace spillway::adviser {
 namespace {
@@ -20,6 +23,7 @@ namespace {
 constexpr const char* kInnerLimitAttribute = "trusted.spillway.opened";
 // As good as "max", which could not be told from its owner's lifting the limit.
 constexpr uint64_t kLifted = Cgroup::kUnlimited - kPageSize;
+constexpr int kMostLevelsAbove = 16;
 
 uint64_t read_limit(const Path& file) {
   return parse_number<uint64_t>(read_setting(file)).value_or(Cgroup::kUnlimited);
@@ -43,34 +47,49 @@ bool holds_more_than(const Cgroup& inner, uint64_t total) {
   return meter && is_past() && is_past();  // A reading is not taken in one step.
 }
 
-uint64_t kib_of(pid_t process) {
-  const pid_t thread = live_thread_of(process).value_or(process);
-  return status_number(thread, "VmRSS") + status_number(thread, "VmSwap");
+// Either limit may be that of a cgroup above it. Unlimited where the kernel still holds it.
+uint64_t total_of_inner(const Path& inner) {
+  uint64_t limit = Cgroup::kUnlimited;
+  uint64_t swap_limit = Cgroup::kUnlimited;
+  Path level = inner;
+  for (int up = 0; up <= kMostLevelsAbove && !has_record(level); ++up, level /= "..") {
+    limit = std::min(limit, read_limit(level / "memory.max"));
+    swap_limit = std::min(swap_limit, own_swap_limit(level).value_or(Cgroup::kUnlimited));
+    if (limit == Cgroup::kUnlimited && swap_limit == Cgroup::kUnlimited) {
+      break;  // It has neither of its own.
+    }
+  }
+  return std::min(limit + swap_limit, Cgroup::kUnlimited);
 }
 
-Fd kill_if_past_its_limits(const Path& path) {
-  const std::optional<uint64_t> swap_limit = own_swap_limit(path);
-  if (!swap_limit || has_record(path)) {
-    return {};
-  }
-  const uint64_t total = read_limit(path / "memory.max") + *swap_limit;
-  const Result<Cgroup> inner = Cgroup::open(path);
-  if (!inner || !holds_more_than(*inner, total)) {
-    return {};
-  }
-  const std::vector<pid_t> processes = inner->processes();
-  const pid_t largest = processes.empty() ? 0 : std::ranges::max(processes, {}, kib_of);
-  Result<Fd> victim = open_pidfd(largest);
-  if (!victim || !send_signal(*victim, SIGKILL)) {
-    return {};
-  }
-  if (read_setting(path / "memory.oom.group") == "1") {
-    inner->signal_all(SIGKILL);
-  }
-  std::error_code gone;
-  spdlog::warn("killed process {}, since {} has passed its own limits, of {} together", largest,
-               std::filesystem::canonical(path, gone).string(), format_size(total));
-  return *std::move(victim);
+std::vector<pid_t> mortals_in(const Cgroup& inner) {
+  std::vector<pid_t> processes = inner.processes();
+  std::erase_if(processes,
+                [](pid_t process) { return oom_score_of(process) == OOM_SCORE_ADJ_MIN; });
+  return processes;
+}
+
+// As the kernel would rank it, were all of its pages resident. It may wait for a fault of theirs.
+int64_t badness_of(pid_t process, uint64_t total) {
+  const std::string sizes =
+      read_file(proc_path(live_thread_of(process).value_or(process), "smaps_rollup")).value_or("");
+  const uint64_t kib =
+      number_after(sizes, "\nRss:").value_or(0) + number_after(sizes, "\nSwap:").value_or(0);
+  return static_cast<int64_t>(kib * kKiB) +
+         oom_score_of(process) * static_cast<int64_t>(total / OOM_SCORE_ADJ_MAX);
+}
+
+std::future<pid_t> start_to_choose_among(const std::vector<pid_t>& mortals, uint64_t total) {
+  const auto task = std::make_shared<std::packaged_task<pid_t()>>([=] {
+    std::pair<int64_t, pid_t> worst(INT64_MIN, 0);
+    for (const pid_t process : mortals) {
+      worst = std::max(worst, {badness_of(process, total), process});
+    }
+    return worst.second;
+  });
+  std::future<pid_t> choice = task->get_future();
+  start_thread_that_may_wait_for_swap("inner-oom", [task] { (*task)(); });
+  return choice;
 }
 
 }  // namespace
@@ -101,6 +120,12 @@ void restore_inner_limits(const Cgroup& container) {
 }
 
 bool InnerOomKiller::relieve(const Cgroup& container) {
+  if (choice_.valid()) {
+    if (choice_.wait_for(0s) == std::future_status::ready) {
+      kill(choice_.get());
+    }
+    return true;
+  }
   if (victim_) {
     if (await_exit(victim_, 0s)) {
       victim_.reset();
@@ -108,13 +133,41 @@ bool InnerOomKiller::relieve(const Cgroup& container) {
     return true;
   }
   if (container.version() == 2) {
-    (void)for_each_cgroup(container.folder(), [this](const Path& inner) {
-      if (!victim_) {
-        victim_ = kill_if_past_its_limits(inner);
-      }
-    });
+    (void)for_each_cgroup(container.folder(), std::bind_front(&InnerOomKiller::examine, this));
   }
-  return static_cast<bool>(victim_);
+  return choice_.valid();
+}
+
+void InnerOomKiller::examine(const Path& path) {
+  const uint64_t total = choice_.valid() ? Cgroup::kUnlimited : total_of_inner(path);
+  if (total == Cgroup::kUnlimited) {
+    return;
+  }
+  Result<Cgroup> inner = Cgroup::open(path);
+  if (!inner || !holds_more_than(*inner, total)) {
+    return;
+  }
+  if (const std::vector<pid_t> mortals = mortals_in(*inner); !mortals.empty()) {
+    inner_.emplace(*std::move(inner));
+    total_ = total;
+    choice_ = start_to_choose_among(mortals, total);
+  }
+}
+
+void InnerOomKiller::kill(pid_t chosen) {
+  const Cgroup inner = *std::exchange(inner_, std::nullopt);
+  Result<Fd> victim = open_pidfd(chosen);
+  if (!victim || !inner.has(chosen) || !holds_more_than(inner, total_) ||
+      !send_signal(*victim, SIGKILL)) {
+    return;
+  }
+  victim_ = *std::move(victim);
+  if (read_setting(inner.folder() / "memory.oom.group") == "1") {
+    std::ranges::for_each(mortals_in(inner), [](pid_t process) { ::kill(process, SIGKILL); });
+  }
+  std::error_code gone;
+  spdlog::warn("killed process {}, since {} has passed its own limits, of {} together", chosen,
+               std::filesystem::canonical(inner.folder(), gone).string(), format_size(total_));
 }
 
 }  // namespace spillway::adviser

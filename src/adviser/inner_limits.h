@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "container/cgroups/cgroup.h"
 
 // On cgroup v2, pages that may not leave a cgroup inside a container would keep the whole container
@@ -17,8 +19,17 @@ class InnerOomKiller {
   // Kills in one that is past its own limits, once its last victim has gone. Returns whether the
   // container is about to shrink, or just has, so that earlier readings are no ground for a kill.
   bool relieve(const Cgroup& container);
+  // Then call that at every look.
+  bool is_busy() const { return choice_.valid() || victim_; }
 
  private:
+  void examine(const Path& path);
+  void kill(pid_t chosen);
+
+  // Past this total, while a thread chooses among its processes.
+  std::optional<Cgroup> inner_;
+  uint64_t total_ = 0;
+  std::future<pid_t> choice_;
   Fd victim_;
 };
 
