@@ -145,9 +145,10 @@ stop_agent_if_job_is_frozen() {
   is_frozen || ! signal_agent CONT
 }
 
-# Bug 365. The next agent has to thaw it.
+# Bug 365. The next agent has to thaw it. Without its cgroup, the hog's file is charged to its reader, and so stays in swap.
 calls_wait_when_swap_is_full() {
   hog_swap
+  await 'rmdir "$top"/spillway-[0-9]*; ! ls -d "$top"/spillway-[0-9]* >/dev/null'
   spillway run --memory 16M -- dd if=/dev/shm/hog of=/dev/shm/copy bs=64k &
   job=$!
   await "stop_agent_if_job_is_frozen || ! kill -0 $job"
