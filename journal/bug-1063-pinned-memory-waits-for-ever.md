@@ -1,12 +1,13 @@
-# Bug 1063: under the swap engine, a container that pinned more than its limit waited for ever
+# Bug 1063: under the swap engine, a container that pins more than its limit waits for ever
 
-Status: fixed. Found by: [a reading of the promises](weakened-promises.md).
+Status: open. Found by: [a reading of the promises](weakened-promises.md).
 
-**How it showed.** `fio` registers 48 MiB of buffers under a limit of 32. After 120 s it was still "waiting for swap". Locked memory would get it killed, with the reason.
+**How it shows.** `fio` registers 48 MiB of buffers under a limit of 32. After 120 s it is still "waiting for swap". Locked memory would get it killed, with the reason.
 
 **Cause.** A cgroup's counters do not tell pinned pages from pages that can leave.
 
-**Fix.** Its processes' `VmPin` counts as locked. That figure has a page once for each ring that has registered it. So it is read only of a container that has waited for a further second
-while swap was open and had room, and no page of it was being written.
+**A failed attempt.** To count its processes' `VmPin` as locked, once it had waited for a second in which swap had room and no page was being written. That job was then killed.
+So was a healthy one whose loan was called ([bug 1240](bug-1240-killed-for-a-loan-with-pinned-memory.md)). And `VmPin` has a page once for each ring that has registered it, and has hugetlb pages too, so it cannot
+justify a kill. It has been undone.
 
-**Test.** `pinning_more_than_the_limit_ends_in_a_kill` in `swap/test_known_gaps`.
+**Test.** `pinning_more_than_the_limit_ends_in_a_kill` in `swap/test_known_gaps`, an expected failure.

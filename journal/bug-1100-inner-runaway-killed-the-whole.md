@@ -7,7 +7,7 @@ Status: fixed while an agent runs. Found by: an independent check of the fix of 
 **The first fix** left the setting to each inner cgroup whose `memory.max` was at most half of the resident size. A larger one still had no limit, and several small ones could
 together fill the resident size, and hang it.
 
-**Fix.** Those that keep their settings share that half. The adviser holds each of the others to the sum of its two limits, and kills its largest process, or all under `memory.oom.group`.
+**Fix.** Those that keep their settings share that half. The adviser holds each of the others to the sum of its two limits, and kills [its worst process](bug-1241-wrong-victim-in-an-inner-cgroup.md), or all under `memory.oom.group`.
 It looks twice a second, and before it kills the container for its total. The lifted value is not `max`, so that an owner's `max` is told from it.
 
 | not chosen | |

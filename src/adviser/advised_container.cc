@@ -8,7 +8,6 @@
 #include "adviser/pod_limit.h"
 #include "adviser/unit_drop_in.h"
 #include "base/text.h"
-#include "container/procfs.h"
 #include "container/supervision/kill_notice.h"
 #include "engine/attaching.h"
 #include "os/memory_gauge.h"
@@ -37,14 +36,6 @@ uint64_t free_swap() {
   struct sysinfo host {};
   ::sysinfo(&host);
   return host.freeswap * host.mem_unit;
-}
-
-uint64_t pinned_by_processes(const Cgroup& cgroup) {
-  uint64_t bytes = 0;
-  for (const pid_t process : cgroup.processes()) {
-    bytes += status_number(live_thread_of(process).value_or(process), "VmPin") * kKiB;
-  }
-  return bytes;
 }
 
 // A container that is paged already loses none of its terms to an `attach` that names no others.
@@ -192,7 +183,6 @@ bool AdvisedContainer::look(Instant now, bool swap_is_nearly_full) {
   apply_brake();
   drop_caches_once_frozen();
   choose_excess();
-  count_pinned_pages();
   advice_ = policy_.advise(allowance(), seen_);
   (void)apply_settings();  // What the kernel refuses now is tried again at the next look.
   apply_limit();
@@ -223,20 +213,6 @@ void AdvisedContainer::observe(Instant now, bool swap_is_nearly_full) {
   seen_.now = now;
   seen_.charges = charges;
   seen_.swap_is_nearly_full = swap_is_nearly_full;
-}
-
-// A process counts a page each time that it pins it. So that figure is believed only of a container
-// that waits though swap is open and has room, and of which no page is even being written.
-void AdvisedContainer::count_pinned_pages() {
-  if (!advice_.waiting || seen_.usage.writeback != 0 || is_out_of_swap_ ||
-      seen_.swap_is_nearly_full) {
-    wait_explained_at_ = seen_.now;
-  }
-  seen_.pinned = 0;
-  if (seen_.now - wait_explained_at_ >= kStuckForGood && owner_checked_at_ == seen_.now &&
-      check_surroundings(*cgroup_)) {
-    seen_.pinned = pinned_by_processes(*cgroup_);
-  }
 }
 
 // Pages that have been written to swap leave only when reclaim meets them again.
@@ -328,13 +304,8 @@ void AdvisedContainer::note_imposed(uint64_t limit) {
 // To take that part back would get the container killed. So the loan is late instead.
 void AdvisedContainer::choose_locked_loan() {
   const Allowance own{.limit = allowance().limit, .total = Cgroup::kUnlimited};
-  if (record_.loan != 0 && seen_.now - pins_read_at_ >= kOwnerCheckInterval) {
-    pins_read_at_ = seen_.now;
-    pinned_during_loan_ = pinned_by_processes(*cgroup_);
-  }
-  const uint64_t unpageable = minus_or_zero(
-      seen_.charges.resident,
-      minus_or_zero(seen_.usage.evictable, pinned_during_loan_) + seen_.usage.droppable);
+  const uint64_t unpageable =
+      minus_or_zero(seen_.charges.resident, seen_.usage.evictable + seen_.usage.droppable);
   const uint64_t margin = own.resident() - own.throttle_from();
   const bool fills_limit = unpageable + margin > own.throttle_from();
   locked_loan_ = fills_limit
@@ -558,8 +529,10 @@ void AdvisedContainer::update_record() {
 // left in a tmpfs can be past its total too.
 void AdvisedContainer::carry_out_verdict() {
   const bool is_doomed = advice_.verdict != Verdict::kLive && !is_being_killed_ && process_ != 0;
-  if ((is_doomed || owner_checked_at_ == seen_.now || inner_killer_.is_busy()) &&
-      inner_killer_.relieve(*cgroup_)) {
+  const bool is_relieved =
+      (is_doomed || owner_checked_at_ == seen_.now || inner_killer_.is_busy()) &&
+      inner_killer_.relieve(*cgroup_);
+  if (is_relieved && seen_.usage.kept() <= allowance().total + inner_killer_.runaway_bytes()) {
     usage_read_at_ = {};
   } else if (is_doomed) {
     kill(advice_.verdict);
@@ -573,7 +546,7 @@ void AdvisedContainer::kill(Verdict verdict) {
       record_.killed_past_total
           ? engine::describe_kill_past_total(seen_.usage.needed, allowance().total)
           : fmt::format(
-                "killing the container: memory that is locked, pinned or the kernel's own "
+                "killing the container: memory that is locked, or is the kernel's own, "
                 "cannot be paged, and fills its limit of {}",
                 format_size(allowance().resident()));
   save_record(*cgroup_, record_);
@@ -585,7 +558,6 @@ void AdvisedContainer::kill(Verdict verdict) {
 }
 
 void AdvisedContainer::grant(uint64_t bytes) {
-  pins_read_at_ = {};
   granted_ = bytes;
   record_.loan = std::max(record_.loan, bytes);
   next_look_ = {};

@@ -61,7 +61,6 @@ class AdvisedContainer {
 
   Allowance allowance() const;
   void observe(Instant now, bool swap_is_nearly_full);
-  void count_pinned_pages();
   bool may_page_out() const;
   void stop_holding();
   bool look_after_release(Instant now);
@@ -105,7 +104,6 @@ class AdvisedContainer {
   uint64_t granted_ = 0;
   uint64_t locked_loan_ =
       0;  // What it keeps of a loan, granted or not, for pages that cannot leave.
-  uint64_t pinned_during_loan_ = 0;
   uint64_t withheld_ = 0;
   uint64_t room_for_fallocate_ = 0;
   uint64_t room_to_end_ = 0;
@@ -123,11 +121,9 @@ class AdvisedContainer {
   bool has_started_aging_ = false;
   Instant next_look_{};
   Instant usage_read_at_{};
-  Instant pins_read_at_{};
   Instant saved_at_{};
   Instant loan_in_order_at_ = monotonic_now();
   Instant owner_checked_at_{};
-  Instant wait_explained_at_{};
 };
 
 }  // namespace spillway::adviser

@@ -38,6 +38,11 @@ std::optional<uint64_t> own_swap_limit(const Path& inner) {
              : std::nullopt;
 }
 
+uint64_t bytes_of(const Cgroup& inner) {
+  const Result<Meter> meter = Meter::open(inner);
+  return meter ? meter->usage().kept() : 0;
+}
+
 bool holds_more_than(const Cgroup& inner, uint64_t total) {
   const Result<Meter> meter = Meter::open(inner);
   const auto is_past = [&] {
@@ -121,6 +126,7 @@ void restore_inner_limits(const Cgroup& container) {
 
 bool InnerOomKiller::relieve(const Cgroup& container) {
   if (choice_.valid()) {
+    runaway_bytes_ = std::max(runaway_bytes_, bytes_of(*inner_));
     if (choice_.wait_for(0s) == std::future_status::ready) {
       kill(choice_.get());
     }
@@ -150,6 +156,7 @@ void InnerOomKiller::examine(const Path& path) {
   if (const std::vector<pid_t> mortals = mortals_in(*inner); !mortals.empty()) {
     inner_.emplace(*std::move(inner));
     total_ = total;
+    runaway_bytes_ = bytes_of(*inner_);
     choice_ = start_to_choose_among(mortals, total);
   }
 }

@@ -21,6 +21,8 @@ class InnerOomKiller {
   bool relieve(const Cgroup& container);
   // Then call that at every look.
   bool is_busy() const { return choice_.valid() || victim_; }
+  // What that cgroup held until the kill. Its victim may never end, and excuses no more than this.
+  uint64_t runaway_bytes() const { return runaway_bytes_; }
 
  private:
   void examine(const Path& path);
@@ -29,6 +31,7 @@ class InnerOomKiller {
   // Past this total, while a thread chooses among its processes.
   std::optional<Cgroup> inner_;
   uint64_t total_ = 0;
+  uint64_t runaway_bytes_ = 0;
   std::future<pid_t> choice_;
   Fd victim_;
 };

@@ -63,6 +63,7 @@ Usage Meter::usage() const {
                          ? parts.swapped
                          : minus_or_zero(std::min(before.swap, after.swap), parts.swap_cache),
           .evictable = parts.unlocked + parts.page_cache,
+          .unevictable = parts.locked + std::max(caches, parts.kernel),
           .writeback = parts.writeback,
           .compressed = parts.compressed,
           .unmapped_shared = static_cast<int64_t>(parts.shared - parts.mapped_cache),

@@ -20,6 +20,7 @@ constexpr unsigned kMostReclaimers = 4;
 
 // Cgroup v2 takes about a second to give up on pages that are being written.
 constexpr Duration kOverdraftAfter = 50ms;
+constexpr Duration kStuckForGood = 1s;
 constexpr Duration kUnstuckAfter = 200ms;
 
 constexpr Duration kPastTotalConfirmedAfter = 10ms;
@@ -195,10 +196,10 @@ Verdict Policy::judge(const Allowance& allowance, const Observation& seen, Durat
   } else if (seen.now - *past_total_since_ >= kPastTotalConfirmedAfter) {
     return Verdict::kPastTotal;
   }
-  const bool nothing_can_leave = seen.usage.writeback == 0 &&
-                                 seen.charges.resident > allowance.throttle_from() &&
-                                 usage.evictable + usage.compressed <
-                                     seen.pinned + allowance.resident() - allowance.throttle_from();
+  const bool nothing_can_leave =
+      usage.writeback == 0 && seen.charges.resident > allowance.throttle_from() &&
+      usage.unevictable > allowance.resident() / 2 &&
+      usage.evictable + usage.compressed < allowance.resident() - allowance.throttle_from();
   return stuck >= kStuckForGood && nothing_can_leave ? Verdict::kCannotBePaged : Verdict::kLive;
 }
 

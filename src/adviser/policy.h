@@ -10,7 +10,6 @@ namespace spillway::adviser {
 
 // Between looks at a container that is changing fast.
 constexpr Duration kBusyInterval = 1ms;
-constexpr Duration kStuckForGood = 1s;
 // How far cgroup v2 may let a container grow on while it waits, before it is frozen.
 constexpr uint64_t kMostCreep = 8 * kMiB;
 
@@ -36,7 +35,6 @@ struct Observation {
   Charges charges;
   Usage usage;  // It may be some milliseconds older.
   bool swap_is_nearly_full = false;
-  uint64_t pinned = 0;  // Of what seems evictable. Zero unless nothing else keeps its pages in.
 };
 
 enum class Verdict : uint8_t { kLive, kPastTotal, kCannotBePaged };

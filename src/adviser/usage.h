@@ -25,6 +25,8 @@ struct Usage {
   uint64_t needed = 0;     // Resident or swapped, but for page cache.
   uint64_t swapped = 0;    // And not resident.
   uint64_t evictable = 0;  // Resident, and neither locked nor the kernel's own.
+  // Those two. Pages that reclaim has in hand count neither here nor there.
+  uint64_t unevictable = 0;
   uint64_t writeback = 0;
   uint64_t compressed = 0;  // Cgroup v2 only: what its pages in zswap take.
   // Its resident memfds and tmpfs files, less all that is mapped, of those or of other files.

@@ -32,7 +32,7 @@ call_waits_without_an_agent() {
 # Reclaim gives up for another reason than in a burst of threads, and far more often.
 thread_waits_for_its_rseq_area() {
   for round in $(seq 12); do
-    start_run --memory 16M --borrow-limit 8M --disk-limit 4M
+    start_run --memory 16M --borrow-limit 8M --disk-limit 4M 2>/tmp/said
     signal_agent STOP
     send "load 48"
     await "has_filled_its_swap || has_ended"
@@ -41,6 +41,7 @@ thread_waits_for_its_rseq_area() {
     status=0
     wait "$job" || status=$?
     [ $status != 139 ] || bug_shows "it has got SIGSEGV, in round $round"
+    [ $status = 137 ] || grep -E "read [0-9]+ bytes of|Bad address" /tmp/said || fail "the status is $status"
   done
 }
 

@@ -122,6 +122,8 @@ TEST(AdviserPolicy, AContainerWaitsForAsLongAsItHasPagesThatCouldLeave) {
   EXPECT_GT(advice.reclaimers, 0);
   EXPECT_EQ(advice.overdraft, 0);
   watched.seen.usage.evictable = 0;
+  EXPECT_EQ(watched.after(1ms).verdict, Verdict::kLive) << "reclaim may have them all in hand";
+  watched.seen.usage.unevictable = Watched::kLimit;
   EXPECT_EQ(watched.after(1ms).verdict, Verdict::kCannotBePaged);
 }
 

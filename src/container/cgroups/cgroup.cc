@@ -179,6 +179,7 @@ MemoryBreakdown Cgroup::breakdown() const {
           .shared = field("\ntotal_shmem ", "\nshmem "),
           .unlocked = field("\ntotal_inactive_anon ", "\ninactive_anon ") +
                       field("\ntotal_active_anon ", "\nactive_anon "),
+          .locked = field("\ntotal_unevictable ", "\nunevictable "),
           .page_cache = field("\ntotal_inactive_file ", "\ninactive_file ") +
                         field("\ntotal_active_file ", "\nactive_file "),
           .mapped_cache = field("\ntotal_mapped_file ", "\nfile_mapped "),

@@ -17,6 +17,7 @@ struct MemoryBreakdown {
   uint64_t anonymous = 0;
   uint64_t shared = 0;        // tmpfs, memfd and shared anonymous memory.
   uint64_t unlocked = 0;      // The part of those two that is not locked in memory.
+  uint64_t locked = 0;        // Of any kind.
   uint64_t page_cache = 0;    // The kernel can drop this by itself.
   uint64_t mapped_cache = 0;  // The part of it that programs have mapped, such as their code.
   uint64_t refaulted = 0;     // All the page cache that has ever been dropped and read again.

@@ -1,4 +1,4 @@
-# shellcheck shell=dash disable=SC2016,SC2154
+# shellcheck shell=dash disable=SC2016,SC2034,SC2154,SC2034
 # The guard is killed while the limit of a waiting job is being written. In the control it is not.
 start_lone_host
 start_job job spillway run --memory 16M --total 96M --borrow-limit 8M --disk-limit 8M -- page_checker hold anonymous 64 .
