@@ -12,4 +12,6 @@ That fork sends no event, and its child is in no list until the fork ends. So a 
 
 **Cost.** One more stop, once, of each such process that maps shared memory. Not timed.
 
+**What is left** is [bug 1251](bug-1251-parent-unmaps-during-a-slow-fork.md).
+
 **Test.** `tests/pager/test_slow_fork.py` read zeros in 3 runs of 3 on e2fe245b.

@@ -28,9 +28,11 @@ while threading.active_count() > 1:
 """
 
 
-def test_it_leaves_no_gap_between_the_records_of_a_recvmmsg(run_attached):
+@pytest.mark.parametrize("settings", [[], ["CLOEXEC=1"]], ids=["plain", "cloexec"])
+def test_it_leaves_no_gap_between_the_records_of_a_recvmmsg(run_attached, settings):
+    command = ("env", *settings, PROGRAMS / "scenes", "records_arrive_while_the_process_grows", 48)
     for _ in range(10):
-        assert run_attached(48 * MIB, (PROGRAMS / "scenes", "records_arrive_while_the_process_grows", 48)) == 0
+        assert run_attached(48 * MIB, command) == 0
 
 
 @pytest.mark.long

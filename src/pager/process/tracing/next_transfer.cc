@@ -43,10 +43,8 @@ std::optional<T> read_argument(pid_t thread, uintptr_t address) {
 }
 
 BufferCall message_call(const msghdr& message, Direction direction, uint64_t flags) {
-  // A receiver's length has been overwritten with what was used.
-  const bool has_control = direction == Direction::kWrite
-                               ? message.msg_controllen > 0
-                               : message.msg_control != nullptr || message.msg_flags != 0;
+  const bool has_control = direction == Direction::kWrite ? message.msg_controllen > 0
+                                                          : may_have_received_control(message);
   return {direction,          reinterpret_cast<uintptr_t>(message.msg_iov),
           message.msg_iovlen, true,
           kNoOffset,          flags,
@@ -278,6 +276,12 @@ std::optional<NextTransfer> rest_of_recvmmsg(pid_t thread, const Registers& call
 }
 
 }  // namespace
+
+// Its length has been overwritten with what was used. The kernel echoes that one flag of the
+// call's.
+bool may_have_received_control(const msghdr& message) {
+  return message.msg_control != nullptr || (message.msg_flags & ~MSG_CMSG_CLOEXEC) != 0;
+}
 
 // Whoever would bring the page back may in turn be waiting for the tracer, so another thread does
 // the reading, and is not waited for long.

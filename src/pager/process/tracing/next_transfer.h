@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/socket.h>
 #include <sys/types.h>
 
 #include <optional>
@@ -26,6 +27,9 @@ struct NextTransfer {
 // `call` has returned, with its count so far. Gives nothing unless Linux would have gone on with
 // it, had no signal been pending.
 std::optional<NextTransfer> next_transfer(pid_t thread, const Registers& call);
+
+// For a message that has been received: whether more than bytes can have come with it.
+bool may_have_received_control(const msghdr& message);
 
 // Reads what a call's argument points to, though that may have been evicted while the call slept.
 // For the tracer, so it gives up soon.

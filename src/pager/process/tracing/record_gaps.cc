@@ -15,6 +15,7 @@
 #include "container/ptrace_calls.h"
 #include "pager/process/memory/memory_view.h"
 #include "pager/process/tracing/interrupted_call.h"
+#include "pager/process/tracing/next_transfer.h"
 #include "pager/process/tracing/open_file.h"
 
 namespace spillway {
@@ -61,7 +62,7 @@ std::optional<StreamRecord> read_record(pid_t thread, uintptr_t address) {
   }
   StreamRecord record{.length_address = address + offsetof(mmsghdr, msg_len),
                       .length = header.msg_len,
-                      .has_control = message.msg_control != nullptr || message.msg_flags != 0};
+                      .has_control = may_have_received_control(message)};
   for (const iovec& part : parts) {
     const auto start = reinterpret_cast<uintptr_t>(part.iov_base);
     if (const Range buffer{start, start + part.iov_len}; !buffer.empty()) {

@@ -35,10 +35,10 @@ void receive_records_until_refused(int socket, std::latch& begun) {
     parts[2 * i + 1] = {&got[i * kRecordBytes + kHeadBytes], kRecordBytes - kHeadBytes};
     records[i].msg_hdr = {.msg_iov = &parts[2 * i], .msg_iovlen = 2};
   }
+  const int flags = MSG_WAITALL | (getenv("CLOEXEC") != nullptr ? MSG_CMSG_CLOEXEC : 0);
   begun.count_down();
   size_t offset = 0;
-  for (int count = 0;
-       (count = recvmmsg(socket, records.data(), kRecords, MSG_WAITALL, nullptr)) > 0;) {
+  for (int count = 0; (count = recvmmsg(socket, records.data(), kRecords, flags, nullptr)) > 0;) {
     for (int i = 0; i < count - 1; ++i) {
       EXPECT(records[i].msg_len == kRecordBytes, "record {} of {} is short", i, count);
     }

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <linux/userfaultfd.h>
 #include <poll.h>
+#include <signal.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -33,10 +35,16 @@ HAZARD(shared_memory_has_a_child_that_was_being_forked_as_paging_began) {
   });
   Pages shared = Pages::map(limit_pages() / 8, kAnonymousShared);
   shared.write_all();
+  const Pipe pressed;
+  const bool unmaps = getenv("UNMAP") != nullptr;
+  const auto stay = [&] {
+    SYS(prctl(PR_SET_PDEATHSIG, SIGKILL));
+    pressed.await();
+  };
+  const pid_t sibling = unmaps ? in_child(stay) : 0;
   register_page(turnstile, reinterpret_cast<uintptr_t>(Pages::map(1, kAnonymousShared).at(0)));
   Pages pressure = Pages::map(oversize_pages());  // During the fork, malloc() would wait.
   const Pipe born;
-  const Pipe pressed;
   const std::jthread forker([&] {
     join_child(in_child([&] {
       SYS(open("/proc/self/pagemap", O_RDONLY));  // So that the pager does not attach to it.
@@ -46,6 +54,9 @@ HAZARD(shared_memory_has_a_child_that_was_being_forked_as_paging_began) {
     }));
   });
   copied.await();
+  if (unmaps) {
+    SYS(munmap(shared.at(0), shared.bytes()));
+  }
   pressure.write_all();
   born.await();
   for (int round = 0; round < 4 && shared.pages_out() == 0; ++round) {
@@ -53,6 +64,10 @@ HAZARD(shared_memory_has_a_child_that_was_being_forked_as_paging_began) {
     spill_other_memory();
   }
   pressed.post();
+  if (unmaps) {
+    pressed.post();
+    join_child(sibling);
+  }
   join_child(keeper);
 }
 
