@@ -476,3 +476,5 @@ A second reader, who wrote none of these changes, read each against its old form
 | `stranded_scan.sh` waits while pages move, not for 60 s | **Eased** before it was first committed. A job that only crawls passes, within the guest's 600 s. One that stands still does not. |
 | `test_rack_and_host.py` waits for a write to the third rack, not a lease | Stricter, since it must pass. The time before that rack is found has an expected failure; that between its lease and the first write has no case. |
 | `test_local_disk.py` looks only at slab files; `test_forget.py` starts a device first; `changed_socket.sh`, `owners_drop_in.sh`, `hung_disk.sh` | The first two are as strict: an empty note, or the donor's own address, would have satisfied them. The others check more. |
+| Two scenes of `late_shutdown.sh` are expected failures, and a third is gone | **Weaker, as the product is:** the fix of bug 1080 took pages from a running job (bug 1231), and was undone. The third showed what that fix had left. A new scene must pass. |
+| The mock `systemctl` of `handling.sh` and `failed_swap_off.sh` does not record `show` | As strict: what is set is still checked. |
