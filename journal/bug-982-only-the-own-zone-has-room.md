@@ -1,6 +1,6 @@
 # Bug 982: with no local disk, writes waited while only the own zone had room
 
-Status: fixed. Found by: an independent check of the fix of [bug 809](bug-809-both-copies-in-the-own-zone.md), which caused it.
+Status: partly fixed. Found by: an independent check of the fix of [bug 809](bug-809-both-copies-in-the-own-zone.md), which caused it.
 
 **How it showed.** With `disk_limit = 0`, the only other zone's donors died, or lent nothing. Page-outs and repairs waited, though several racks of the own zone had room.
 
@@ -9,6 +9,6 @@ Status: fixed. Found by: an independent check of the fix of [bug 809](bug-809-bo
 **Fix.** If local disk has no room either, one may. It gets the lowest grade, so it is closed once a better one has been had, and its pages move only to a better one.
 They count as degraded until then, and may pass the borrow limit to get there. Marking it as in need of repair would have moved them round the zone for ever.
 
-**Cost.** Such pages do not survive the loss of the own zone's donors. A drain still waits for something better.
+**Cost.** Such pages do not survive the loss of the own zone's donors, against F26. With no other place, a write can only wait, as it did, or be left so. A drain still waits for something better.
 
-**Test.** `device/test_one_zone_left` and `OwnZone.IsTheLastResortWithoutLocalDiskAndIsLeftEvenAtTheBorrowLimit`.
+**Test.** `device/test_one_zone_left` and `OwnZone.IsTheLastResortWithoutLocalDiskAndIsLeftEvenAtTheBorrowLimit`. `test_they_outlive_the_own_zones_donors` is expected to fail.
