@@ -79,7 +79,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [365](bug-365-calls-fail-when-swap-is-full.md) | partly fixed | On cgroup v1, system calls fail when swap is full |
 | [366](bug-366-loop-devices-are-mortal.md) | partly fixed | A loop device dies with the last of Spillway's processes |
 | [367](bug-367-attach-leaves-pages-in-swap.md) | partly fixed | `attach` lets go while pages are still in swap |
-| [369](bug-369-killed-before-swap-is-on.md) | partly fixed | A modelled host's first discovered container is killed before swap is on |
 | [370](bug-370-one-large-fallocate.md) | partly fixed | Under the swap engine, one `fallocate` larger than the limit fails, and so can ZGC's start |
 | [380](bug-380-one-slow-processor.md) | partly fixed | Donors fell behind on a host with one slow processor |
 | [410](bug-410-long-waits-amid-kills.md) | probably fixed | On Linux 7.3, a few pages waited over 2 s during a hundred kills of the server. Read-ahead passed `memory.high`, for which the kernel puts a program to sleep for up to 2 s. One run has passed since |
@@ -88,12 +87,11 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [444](bug-444-dead-pages-beside-a-busy-survivor.md) | open | On a busy host that cannot be swept, dead pages stayed over 30 s beside a small survivor |
 | [460](bug-460-renewal-passed-the-limit.md) | partly fixed | On cgroup v2, a renewal takes containers past their limits |
 | [461](bug-461-limit-cannot-be-raised-far.md) | open | On cgroup v1, a limit cannot be raised far past the total |
-| [463](limits-checked.md#bugs) | open | On cgroup v1, a frozen container cannot be killed while the agent is away |
+| [463](bug-463-signals-wait-while-frozen.md) | partly fixed | On cgroup v1, a frozen container cannot be killed while the agent is away |
 | [801](bug-801-restored-state.md) | partly fixed | A state folder that was put back from a copy gave stale pages |
 | [803](bug-803-moved-disk-directory.md) | partly fixed | After `disk_directory` had moved, the next revival lost the pages on local disk |
 | [814](bug-814-any-host-could-forget.md) | partly fixed | Any host with the secret could destroy a paused host's pages |
 | [828](bug-828-reader-of-an-ended-jobs-file.md) | partly fixed | Whoever reads an ended job's file in `/dev/shm` can be killed |
-| [830](bug-830-ending-container-blocks-all-cgroups.md) | partly fixed | A container that ended while page-outs waited blocked every cgroup |
 | [838](bug-838-waiting-container-grows.md) | partly fixed | A waiting container grows far past its limit |
 | [839](bug-839-small-fallocates.md) | partly fixed | Small `fallocate`s voided the limit |
 | [840](bug-840-own-dead-pages-fill-the-pool.md) | partly fixed | A running job's dead pages fill the pool |
@@ -103,29 +101,33 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [851](bug-851-owners-ban-is-lifted.md) | partly fixed | An owner's `memory.swap.max = 0` is lifted |
 | [922](bug-922-migrating-buffers.md) | partly fixed | A killed server could fail a read while the kernel moved its buffer |
 | [932](bug-932-slow-takeover.md) | open | On slow processors, a takeover stalls pages for over 2 s |
-| [965](bug-965-daemon-reload-kills.md) | partly fixed | A reload of systemd, as in every upgrade, OOM-kills a container that is paging |
 | [970](bug-970-callers-are-paged.md) | open | On cgroup v2, `run` gets its caller's neighbours paged to other hosts |
+| [982](bug-982-only-the-own-zone-has-room.md) | partly fixed | With no local disk, writes wait while only the own zone has room |
 | [991](bug-991-modelled-swap-paged-bystanders.md) | partly fixed | A trial cluster paged programs that had not opted in |
 | [1012](bug-1012-last-slabs-stay-unused.md) | partly fixed | A coded volume's writes wait beside its donors' last slabs |
 | [1020](bug-1020-limit-written-while-no-page-can-leave.md) | open | A limit that is written while no page can leave gets the container killed |
 | [1021](bug-1021-file-of-a-removed-cgroup.md) | open | Whoever reads a swapped file of a removed cgroup is charged for it |
 | [1040](bug-1040-exec-reload-fails.md) | open | A service that has a job of `run` inside it cannot start further commands |
-| [1051](bug-1051-server-beside-a-hung-disk.md) | open | A swap server whose local disk hangs can be neither replaced nor stopped |
-| [1060](bug-1060-limit-stays-raised-without-an-agent.md) | open | After `swap off` with no agent, a cgroup never gets its own limit back |
+| [1051](bug-1051-server-beside-a-hung-disk.md) | partly fixed | A swap server whose local disk hangs can be neither replaced nor stopped |
+| [1060](bug-1060-limit-stays-raised-without-an-agent.md) | partly fixed | After `swap off` with no agent, a cgroup never gets its own limit back |
 | [1062](bug-1062-a-container-that-fits-is-paged.md) | open | A container that fits is paged while page cache fills its limit |
-| [1063](bug-1063-pinned-memory-waits-for-ever.md) | open | Under the swap engine, a container that pins more than its limit waits for ever |
+| [1063](bug-1063-pinned-memory-waits-for-ever.md) | partly fixed | Under the swap engine, a container that pins more than its limit waits for ever |
 | [1064](bug-1064-one-container-takes-all-swap.md) | open | One container can take all of the host's swap, and its neighbours wait |
-| [1065](bug-1065-loans-outlast-the-agent.md) | open | Under the swap engine, an agent that stops does not call its loans |
+| [1065](bug-1065-loans-outlast-the-agent.md) | partly fixed | Under the swap engine, an agent that stops does not call its loans |
 | [1066](bug-1066-no-kill-at-the-total-without-an-agent.md) | open | Under the swap engine, a container can pass its total while the agent is away |
 | [1067](bug-1067-no-disk-and-a-paused-borrower.md) | open | A donor with no disk gets no memory back from a paused borrower |
 | [1068](bug-1068-sigsegv-for-a-lost-page.md) | open | Under the swap engine, a lost page can give `SIGSEGV` in place of `SIGBUS` |
 | [1080](bug-1080-shutdown-tries-swap-off-once.md) | partly fixed | A shutdown whose `swap off` is refused stalls for over seven minutes |
-| [1093](bug-1093-frozen-for-cached-names.md) | partly fixed | On cgroup v1, the kernel's cache of file names gets a job frozen for good |
-| [1095](bug-1095-killed-job-ends-late-on-v1.md) | open | On cgroup v1, a job that is killed in a full pool ends late |
 | [1100](bug-1100-inner-runaway-killed-the-whole.md) | partly fixed | A runaway in a small inner cgroup got its whole container killed |
-| [1101](bug-1101-frozen-guard-hangs-systemd.md) | open | Systemd hangs if a paged unit is changed while the service is frozen |
-| [1120](bug-1120-a-renewal-fills-the-pool.md) | open | A renewal fills a nearly full pool by itself |
-| [1131](bug-1131-changed-socket.md) | partly fixed | After a restart with another `socket`, a stop leaves swap on |
+| [1150](bug-1150-two-stripes-held-each-others-room.md) | partly fixed | Two degraded stripes held the room for each other's repair |
+| [1186](bug-1186-kubernetes-check-stalls.md) | open | `make test-kubernetes` fails at its programs that burst and fork |
+| [1197](bug-1197-limit-raised-under-a-busy-loan.md) | open | On cgroup v1, raising the limit of a busy job that uses a loan can take minutes |
+| [1198](bug-1198-update-without-swap.md) | open | On cgroup v1, an update that allows no swap fails for a paged container |
+| [1201](bug-1201-a-stranded-scan-stops-other-jobs.md) | partly fixed | One job's reads of unreachable pages stop every job's paging |
+| [1203](bug-1203-crowded-copies-count-as-whole.md) | partly fixed | Copies that share a rack count as whole though every rack is back |
+| [1210](bug-1210-reload-kills-an-edited-unit.md) | partly fixed | After a stop, a reload of systemd kills a unit whose limit is in a drop-in |
+| [1214](bug-1214-stop-limits-a-namesake.md) | partly fixed | For a user's unit, `swap off` tells the wrong systemd |
+| [1222](bug-1222-crowded-for-good-at-the-borrow-limit.md) | partly fixed | At the borrow limit, copies that share a rack never spread again |
 
 ## Fixed
 
@@ -420,6 +422,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [362](bug-362-no-repair-in-a-full-pool.md) | A restarted donor's slabs stayed parked in a full pool |
 | [364](bug-364-killed-while-no-page-could-leave.md) | On cgroup v2, a container whose pages cannot leave was killed |
 | [368](bug-368-stalled-page-in-did-not-show.md) | A stalled page-in does not show in the status |
+| [369](bug-369-killed-before-swap-is-on.md) | A modelled host's first discovered container is killed before swap is on |
 | [371](bug-371-swap-off-in-a-full-pool.md) | In a full pool, `swap off` failed and `cluster down` gave up sound pages |
 | [372](bug-372-areas-went-off-unnoticed.md) | Containers waited for a swap that had been turned off behind Spillway's back |
 | [373](bug-373-deleted-cluster-folder.md) | A modelled cluster whose folder was deleted cannot be stopped |
@@ -459,6 +462,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [826](bug-826-killed-for-unmapped-pages.md) | A job that fitted its total was killed for pages that it had unmapped |
 | [827](bug-827-kubelet-beside-swap.md) | Swap was turned on under a kubelet that would not start again |
 | [829](bug-829-killed-job-keeps-a-full-pool.md) | In a full pool, a killed job never ended |
+| [830](bug-830-ending-container-blocks-all-cgroups.md) | A container that ended while page-outs waited blocked every cgroup |
 | [831](bug-831-failed-swap-off-let-containers-go.md) | A `swap off` that failed had already let go of every container |
 | [832](bug-832-swap-off-on-a-short-host.md) | `swap off` on a host that lacked the memory got the job killed |
 | [833](bug-833-swap-off-undone-by-discovery.md) | Under `attach_under`, `swap off` was undone and limits grew eightfold |
@@ -499,6 +503,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [962](bug-962-stop-without-an-agent.md) | Stopping or removing the service while its agent is down leaves swap on, in silence |
 | [963](bug-963-stop-with-memory-high.md) | Stopping the service leaves a paged unit with `MemoryHigh=` standing still |
 | [964](bug-964-raised-limit-outlasts-the-job.md) | A limit that `swap off` has raised stays for the unit's later runs |
+| [965](bug-965-daemon-reload-kills.md) | A reload of systemd, as in every upgrade, OOM-kills a container that is paging |
 | [966](bug-966-other-socket.md) | With another `socket`, stopping the service neither drains nor turns swap off |
 | [971](bug-971-swappiness-of-zero.md) | With `vm.swappiness = 0`, every container hung at its limit |
 | [972](bug-972-opting-out.md) | `attach_under` pages a container that says `spillway.enable=false` |
@@ -511,7 +516,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [979](bug-979-run-killed-after-a-stop.md) | After the service had been stopped and started, killing `run` left its job running |
 | [980](bug-980-leaving-a-failed-disk.md) | Leaving a failed disk lost new writes |
 | [981](bug-981-leaving-a-frozen-disk.md) | Leaving a frozen disk stopped reads |
-| [982](bug-982-only-the-own-zone-has-room.md) | With no local disk, writes wait while only the own zone has room |
 | [985](bug-985-restart-wedged-the-swap.md) | A restart with a changed setting stopped all of the host's page-outs |
 | [986](bug-986-swap-off-refuses-a-pod.md) | `swap off` refuses for a pod's limit that Spillway has set |
 | [987](bug-987-unit-killed-by-its-own-limit.md) | A unit's later run was killed when it got its own limit back |
@@ -545,7 +549,42 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1090](bug-1090-killed-for-trimmed-huge-pages.md) | A job that fits its limit is killed for parts of huge pages that it has unmapped |
 | [1091](bug-1091-watchdog-misses-a-moved-hog.md) | The watchdog kills bystanders for a hog that was moved to another cgroup |
 | [1092](bug-1092-killed-job-waits-for-a-shared-page.md) | In a full pool, a killed job with shared memory never ends |
+| [1093](bug-1093-frozen-for-cached-names.md) | On cgroup v1, the kernel's cache of file names gets a job frozen for good |
 | [1094](bug-1094-attach-ends-after-swap-off.md) | An `attach` that ends after `swap off` leaves its cgroup without a limit |
+| [1095](bug-1095-killed-job-ends-late-on-v1.md) | On cgroup v1, a job that is killed in a full pool ends late |
+| [1101](bug-1101-frozen-guard-hangs-systemd.md) | Systemd hangs if a paged unit is changed while the service is frozen |
 | [1110](bug-1110-a-second-deletion-went-unnoticed.md) | A second deletion of a volume's files went unnoticed |
+| [1120](bug-1120-a-renewal-fills-the-pool.md) | A renewal fills a nearly full pool by itself |
 | [1130](bug-1130-caller-without-bpf.md) | If its caller may not use `bpf()`, `run` dies, or its job escapes the caller's rules |
+| [1131](bug-1131-changed-socket.md) | After a restart with another `socket`, a stop leaves swap on |
 | [1132](bug-1132-jobs-log.md) | A job's output is missing from its unit's log |
+| [1140](bug-1140-child-of-a-slow-fork-read-zeros.md) | Under the pager, the child of a fork that spanned the attach read zeros in shared memory |
+| [1160](bug-1160-two-guards.md) | Two guards could hold one cgroup |
+| [1161](bug-1161-frozen-in-its-signal-handler.md) | A waiting container was frozen again in its handler of `SIGTERM` |
+| [1170](bug-1170-first-server-waited-for-a-number.md) | The first swap server could wait for ever for a ublk device's number |
+| [1171](bug-1171-a-killed-reader-failed-all-writes.md) | A killed reader of shared memory had everybody's writes fail |
+| [1180](bug-1180-swap-added-later-stays-closed.md) | Swap that a host's owner adds after the first job stays closed to all |
+| [1181](bug-1181-namesake-unit-gets-a-limit.md) | `swap off` gives a limit to a system unit that only has a paged unit's name |
+| [1182](bug-1182-serf-key-file.md) | A byte order mark or a comment in `serf_auth_file` was taken for the key |
+| [1183](bug-1183-doctor-ignores-zones.md) | `doctor` ignored zones |
+| [1184](bug-1184-attach-forgets-sigterm.md) | `attach` answered `SIGTERM` with "try again" |
+| [1185](bug-1185-left-file-cannot-be-locked.md) | A file that an ended job has left in `/dev/shm` cannot be locked |
+| [1190](bug-1190-refilled-holes.md) | The agent refilled a punched hole with zeros |
+| [1191](bug-1191-files-held-open.md) | The agent kept a job's file open |
+| [1192](bug-1192-failed-fallocate-stays.md) | A `fallocate` that failed was not undone |
+| [1193](bug-1193-loan-past-own-limits.md) | A job is lent more than it may page out, so its loan never comes back |
+| [1194](bug-1194-frozen-without-an-agent.md) | A job that was frozen for its loan waits for the next agent |
+| [1195](bug-1195-undrained-tier.md) | A job is killed for its compressed pages |
+| [1196](bug-1196-unseen-fallocate.md) | A locked file hides a large `fallocate` from the adviser |
+| [1200](bug-1200-a-killed-agent-is-not-restarted.md) | A killed agent was not restarted while one of its threads waited for swap |
+| [1202](bug-1202-one-empty-donor-is-not-used.md) | One empty donor cannot relieve a holder that reclaims or drains |
+| [1211](bug-1211-start-limit-defeats-the-stop.md) | Once systemd has given up starting the service, a stop leaves swap on |
+| [1212](bug-1212-refused-stop-is-not-tried-again.md) | After a refused stop, neither another stop nor a shutdown turns swap off |
+| [1213](bug-1213-upgrade-kills-a-unit-with-a-swap-limit.md) | An upgrade from 0.1.0 kills a paged unit that has a `MemorySwapMax=` |
+| [1215](bug-1215-reload-after-a-stop-kills-a-pod.md) | After a stop, a reload of systemd kills a pod that was paged |
+| [1216](bug-1216-node-uninstall-leaves-swap-on.md) | `spillway-node uninstall` removes the program while swap is on |
+| [1220](bug-1220-a-damaged-member-is-not-replaced.md) | One spoilt page keeps a full pool degraded, though a donor is empty |
+| [1221](bug-1221-a-larger-slab-cannot-stand-in.md) | An empty donor with larger slabs cannot stand in for a holder |
+| [1230](bug-1230-raised-limit-outranks-the-owners.md) | After a stop, a reload took back a limit that the owner had raised |
+| [1231](bug-1231-shutdown-took-a-pods-pages.md) | A shutdown gave up the pages of a container that still ran |
+| [1250](bug-1250-spreading-stays-past-the-borrow-limit.md) | Copies that spread onto larger slabs stay past the borrow limit |

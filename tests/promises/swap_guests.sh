@@ -22,7 +22,7 @@ expect_a_visible_loss() {
   ! grep '"e":"wrong"' "/tmp/$1.output" || fail "$1 has read wrong bytes"
   case $status in
     "$SIGBUS_STATUS") ;;
-    137) [ -e "/tmp/$1.survived" ] || fail "$1 was killed" ;;
+    0) [ -e "/tmp/$1.survived" ] || fail "$1 has ended unasked" ;;
     "$REFUSED_STATUS") grep -q '"errno":14}' "/tmp/$1.output" || fail "$1 was refused, but not with EFAULT" ;;
     *) fail "$1 ended with $status" ;;
   esac
@@ -40,9 +40,9 @@ lost_programs() {
   for _ in $(seq 20); do
     ! pidof paged >/dev/null || sleep 1
   done
-  for pid in $(pidof paged); do # These have not come to touch a lost page.
+  for pid in $(pidof paged); do # These have not come to touch a lost page, and now check them all.
     touch "/tmp/$(tr '\0' ' ' <"/proc/$pid/cmdline" | cut -d ' ' -f 2).survived"
-    kill -KILL "$pid" || true
+    kill -TERM "$pid" || true
   done
   for mode in $MODES; do
     expect_a_visible_loss "$mode"
