@@ -111,7 +111,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1051](bug-1051-server-beside-a-hung-disk.md) | partly fixed | A swap server whose local disk hangs can be neither replaced nor stopped |
 | [1060](bug-1060-limit-stays-raised-without-an-agent.md) | partly fixed | After `swap off` with no agent, a cgroup never gets its own limit back |
 | [1062](bug-1062-a-container-that-fits-is-paged.md) | open | A container that fits is paged while page cache fills its limit |
-| [1063](bug-1063-pinned-memory-waits-for-ever.md) | partly fixed | Under the swap engine, a container that pins more than its limit waits for ever |
+| [1063](bug-1063-pinned-memory-waits-for-ever.md) | open | Under the swap engine, a container that pins more than its limit waits for ever |
 | [1064](bug-1064-one-container-takes-all-swap.md) | open | One container can take all of the host's swap, and its neighbours wait |
 | [1065](bug-1065-loans-outlast-the-agent.md) | partly fixed | Under the swap engine, an agent that stops does not call its loans |
 | [1066](bug-1066-no-kill-at-the-total-without-an-agent.md) | open | Under the swap engine, a container can pass its total while the agent is away |
@@ -128,6 +128,9 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1210](bug-1210-reload-kills-an-edited-unit.md) | partly fixed | After a stop, a reload of systemd kills a unit whose limit is in a drop-in |
 | [1214](bug-1214-stop-limits-a-namesake.md) | partly fixed | For a user's unit, `swap off` tells the wrong systemd |
 | [1222](bug-1222-crowded-for-good-at-the-borrow-limit.md) | partly fixed | At the borrow limit, copies that share a rack never spread again |
+| [1244](bug-1244-loan-past-swap-size.md) | open | A loan that is larger than the free swap cannot be called |
+| [1247](bug-1247-one-read-into-huge-pages.md) | open | On cgroup v2, large reads into huge pages take a job far past its limit |
+| [1251](bug-1251-parent-unmaps-during-a-slow-fork.md) | open | Under the pager, a child reads zeros in shared memory that its parent unmapped during the fork |
 
 ## Fixed
 
@@ -587,4 +590,11 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1221](bug-1221-a-larger-slab-cannot-stand-in.md) | An empty donor with larger slabs cannot stand in for a holder |
 | [1230](bug-1230-raised-limit-outranks-the-owners.md) | After a stop, a reload took back a limit that the owner had raised |
 | [1231](bug-1231-shutdown-took-a-pods-pages.md) | A shutdown gave up the pages of a container that still ran |
+| [1240](bug-1240-killed-for-a-loan-with-pinned-memory.md) | A job with pinned memory is killed when its loan is called |
+| [1241](bug-1241-wrong-victim-in-an-inner-cgroup.md) | In an inner cgroup, the adviser kills an innocent process before the runaway |
+| [1242](bug-1242-inner-limits-on-two-levels.md) | A runaway whose limits are on two levels gets its whole container killed |
+| [1243](bug-1243-shield-outlives-its-guard.md) | A guard that is killed with its shield up leaves a job immune to the OOM killer |
+| [1245](bug-1245-unbraked-by-a-stopped-process.md) | A signal that waits for a stopped process lets a waiting container grow |
+| [1246](bug-1246-killed-for-memory-that-is-not-locked.md) | A job with huge pages is killed for locked memory that it does not have |
 | [1250](bug-1250-spreading-stays-past-the-borrow-limit.md) | Copies that spread onto larger slabs stay past the borrow limit |
+| [1252](bug-1252-echoed-flag-left-gaps.md) | With `MSG_CMSG_CLOEXEC`, a first stop still left gaps between the records of a `recvmmsg` |
