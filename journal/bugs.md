@@ -120,6 +120,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1080](bug-1080-shutdown-tries-swap-off-once.md) | partly fixed | A shutdown whose `swap off` is refused stalls for over seven minutes |
 | [1100](bug-1100-inner-runaway-killed-the-whole.md) | partly fixed | A runaway in a small inner cgroup got its whole container killed |
 | [1150](bug-1150-two-stripes-held-each-others-room.md) | partly fixed | Two degraded stripes held the room for each other's repair |
+| [1151](bug-1151-spare-slab-on-a-frozen-disk.md) | open | A revived volume's reads wait for a frozen disk |
 | [1186](bug-1186-kubernetes-check-stalls.md) | open | `make test-kubernetes` fails at its programs that burst and fork |
 | [1197](bug-1197-limit-raised-under-a-busy-loan.md) | open | On cgroup v1, raising the limit of a busy job that uses a loan can take minutes |
 | [1198](bug-1198-update-without-swap.md) | open | On cgroup v1, an update that allows no swap fails for a paged container |
@@ -131,6 +132,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1244](bug-1244-loan-past-swap-size.md) | open | A loan that is larger than the free swap cannot be called |
 | [1247](bug-1247-one-read-into-huge-pages.md) | open | On cgroup v2, large reads into huge pages take a job far past its limit |
 | [1251](bug-1251-parent-unmaps-during-a-slow-fork.md) | open | Under the pager, a child reads zeros in shared memory that its parent unmapped during the fork |
+| [1253](bug-1253-repair-stays-past-the-borrow-limit.md) | open | A repair onto larger slabs stays past the borrow limit |
 
 ## Fixed
 

@@ -4,6 +4,7 @@ import fcntl
 import os
 import struct
 import subprocess
+import time
 
 import nbd
 import pytest
@@ -95,13 +96,16 @@ def test_a_write_that_hangs_there_holds_up_no_revival(cluster, state, start_devi
 
 
 @needs_root
-def test_an_upgrade_reads_from_a_frozen_disk(cluster, state, start_device, freezable_disk):
-    cluster[0].configure(disk_limit="32M")  # To give back a spare slab would wait for the disk too.
+@pytest.mark.parametrize("limit", ["32M", pytest.param("1G", marks=pytest.mark.xfail(
+    raises=KnownFailure, reason="bug 1151: a worker waits for the disk to take a spare slab back"))])
+def test_an_upgrade_reads_from_a_frozen_disk(cluster, state, start_device, freezable_disk, limit):
+    cluster[0].configure(disk_limit=limit)
     freeze = freezable_disk(cluster[0])
     for donor in cluster[1:]:
         donor.lend("0")
     device = start_device(cluster[0], 32 * MIB, state=state)  # A slab for each worker.
     data = device.fill()
+    time.sleep(1)  # It takes a spare slab, if it may.
     [note] = wait_until(lambda: list(cluster[0].directory.glob("mount/volumes/*/witnessed")), "it is noted")
     device.kill()
     note.unlink()
@@ -110,8 +114,12 @@ def test_an_upgrade_reads_from_a_frozen_disk(cluster, state, start_device, freez
     try:
         client, found = device.connect(), nbd.Buffer(len(data))
         read = client.aio_pread(found, 0)
-        wait_until(lambda: any(client.poll(1) and client.aio_command_completed(read) for _ in range(100)),
-                   "every slab is read")
+        try:
+            wait_until(lambda: any(client.poll(1) and client.aio_command_completed(read) for _ in range(100)),
+                       "every slab is read")
+        except TimeoutError:
+            known_failure_if(limit != "32M")
+            raise
         assert_same(found.to_bytearray(), data)
     finally:
         subprocess.run(["fsfreeze", "-u", cluster[0].directory / "mount"], check=True)
