@@ -463,18 +463,20 @@ A second reader, who wrote none of these changes, read each against its old form
 | The judge counts unparked slabs toward a partial reclaim | **Slightly weaker,** after a false alarm. It goes by the fall in parked bytes, so parked slabs that are deleted between its two looks count too. Lending past the offer and the 2 s are judged as before. |
 | `attacks.py`, `harness/debian.py` | The same checks. |
 | `fleet.py`, Kubernetes' `checks.py` | Unchanged since 03bdda3. Read against ac820ce, they bear out the rows above. |
-| The guest `lost_programs`, against the pager's scenario | **Weaker.** It has 4 programs for 36, and turns rseq off for bug 1068. One must get `SIGBUS`, but the others are killed after 20 s, so they could hang unnoticed and make no last check. It adds the report's status, the kernel's log and a later job. |
+| The guest `lost_programs`, against the pager's scenario | **Smaller:** it has 4 programs for 36, and turns rseq off for bug 1068. At first it killed those that lived on, which hid a hang. Now they must end after a last check, as there. It adds the report's status, the kernel's log and a later job. |
 | The package's test runs Podman, Docker and a service on swap too | Stricter. Docker's container is known by name. A container's own borrow limit is still checked only under the pager. |
 | That test and `killed_service.sh` kill the child of the service's main process | As strict: that child is now the agent. In `killed_service.sh` a late successor is a failure, and no longer excused. |
 | `test_run_signals.py` resets an ignored `SIGHUP` | As strict: under `nohup` one test could not pass, and the other could not fail. |
-| Marks taken off: bugs 369, 801, 830, 1051, 1060, 1063, 1065, 1095, 1100, 1101, 1200 to 1203 and 1220 to 1222 | Stricter: each case must pass. Where a part is left, another case is expected to fail. |
+| Marks taken off: bugs 369, 801, 830, 1051, 1060, 1065, 1095, 1100, 1101, 1200 to 1203 and 1220 to 1222 | Stricter: each case must pass. Where a part is left, another case is expected to fail. |
 | `holds_the_limit_through_one_large_fallocate` is an expected failure | **Weaker, as the product is:** the fix of bug 370 gave wrong bytes, and was undone. Only the peak is excused, after the bytes are checked. |
 | `WriteGateTest`, for writes that give way to an ending | **It follows the product:** cgroup v1 no longer waits (bug 830), so that half is gone. No write may fail without a stuck ending, nor count as standing still in its first second. |
 | `test_crowded_renewal.py` is replaced | Stricter: the pool's room is set, the pool may not fill, and it must pass. It watches up to the renewal's first outcome, where it watched for 40 s. |
 | `inner_runaway.sh` | Stricter: the worker must die. For the larger one, the agent's log stands in for the kernel's count. |
-| `call_waits_without_an_agent` is split in two | As strict for the call. `thread_waits_for_its_rseq_area` is **slightly weaker:** any status but `SIGSEGV`'s passes, where the old scene failed on it. |
+| `call_waits_without_an_agent` is split in two | As strict. `thread_waits_for_its_rseq_area` at first passed any status but `SIGSEGV`'s, and now only its own kill or the failed call. |
 | `stranded_scan.sh` waits while pages move, not for 60 s | **Eased** before it was first committed. A job that only crawls passes, within the guest's 600 s. One that stands still does not. |
 | `test_rack_and_host.py` waits for a write to the third rack, not a lease | Stricter, since it must pass. The time before that rack is found has an expected failure; that between its lease and the first write has no case. |
 | `test_local_disk.py` looks only at slab files; `test_forget.py` starts a device first; `changed_socket.sh`, `owners_drop_in.sh`, `hung_disk.sh` | The first two are as strict: an empty note, or the donor's own address, would have satisfied them. The others check more. |
 | Two scenes of `late_shutdown.sh` are expected failures, and a third is gone | **Weaker, as the product is:** the fix of bug 1080 took pages from a running job (bug 1231), and was undone. The third showed what that fix had left. A new scene must pass. |
 | The mock `systemctl` of `handling.sh` and `failed_swap_off.sh` does not record `show` | As strict: what is set is still checked. |
+| `AContainerWaitsForAsLongAsItHasPagesThatCouldLeave` | **It follows the product:** the kill now needs pages that the kernel counts as unevictable. Both sides are checked. Bug 1063's scene is an expected failure again, as it was at e2fe245b. |
+| `calls_wait_when_swap_is_full` first removes the hog's cgroup | The scene is set up differently, and its checks are the same. |

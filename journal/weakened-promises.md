@@ -47,7 +47,7 @@ That reading's 43 further promises are now in [the list](../docs/promises.md). M
 |---|---|
 | G6 | Bugs 838, 839 and 460 |
 | G7 | **Bug 1066,** new. The sixteenth is the error of the kernel's own counts. |
-| G13, G17 | Restored, by the fix of bug 1063. G13 holds: pinned pages stay. |
+| G13, G17 | **Bug 1063,** whose fix was undone. G13 holds: pinned pages stay. |
 | G12: `lost_pages` is `null` | No gap: it claims nothing, and the areas show the loss. A guest now holds the report's status against the real one. |
 | F19: only the sum | The sum is restored, by the fix of bug 848. Each limit alone is **weaker:** a swap device cannot tell whose page it is given. The list now states that equal. |
 | F4 | Bug 363, and **bug 1068,** new |
