@@ -6,4 +6,4 @@ Status: open; no fix has been tried. Found by: an independent check of the fixes
 
 **Likely cause.** Only `memory.high` holds the container. A fault for a huge page may not reclaim, so it is throttled only when its system call returns.
 
-**Test.** `swap/test_one_read_into_huge_pages`, an expected failure.
+**Test.** `swap/test_one_read_into_huge_pages`, an expected failure. It does not always show the bug: four later runs peaked at 29 to 39 MiB, and it needs over 40.

@@ -18,7 +18,7 @@ processor at a fixed speed, alternately. Real hosts were not timed; there a queu
 | the same, with 2 ms of delay to the donors | 15.4, 13.8 | 14.2, 14.0 |
 | 6.1, NBD | 15.8, 13.8 | 25.0, 25.7 |
 
-On the development machine's 7.3 and its loop devices, two runs each way showed no cost beyond a busy machine's noise.
+On the development machine's 7.3 and its loop devices, two runs each way showed no cost beyond a busy machine's noise. That misled: on a quiet machine, [`matmul` takes half as long again](cost-of-the-fixes.md#the-swap-engine-since-ac820ce).
 
 | other option | why not |
 |---|---|

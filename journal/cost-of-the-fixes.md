@@ -151,6 +151,20 @@ There was no time for `memcached`. None of the 36 runs failed or was left out, a
 | h2 3 | b583d3d | 1.67 | 40.1 | 24.0 | 42% | 26% | 11.90 | 7.33 | 14.34 | 311,067 | 104 | 983 |
 | | 50825bd | 2.52 | 51.0 | 20.3 | 96% | 62% | 17.75 | 11.17 | 24.84 | 568,072 | 109 | 1,376 |
 
+## The swap engine since ac820ce
+
+`python3 -m bench.jobs duckdb matmul graph --percent 35 --seed 270109 --engine swap`, old and new in turn, on a quiet 32-core virtual machine with Linux 6.18 and loop devices. These are slowdowns, and every output was right.
+
+| | ac820ce | 30db7ffd |
+|---|---|---|
+| DuckDB | 1.20 1.28 1.39 | 1.71 1.54 1.60 |
+| `matmul` | 4.79 5.00 4.96 | 8.40 8.50 7.91 |
+| `graph` | 3.08 2.87 2.19 | 4.13 3.34 4.01 |
+
+The new code was slower in every run, and used half as much processor time again. Most of `matmul`'s loss comes with one commit, ad512326, which merges no requests on loop devices ([bug 363](bug-363-merged-reads.md)):
+4.99, 5.30 and 5.15 before it, and 8.56, 7.31 and 7.68 with it; the first of those had a busy host. The rest may be the bound on reading ahead ([bug 1201](bug-1201-a-stranded-scan-stops-other-jobs.md)).
+Real hosts use ublk or NBD, which merge nothing either, and were timed only in guests.
+
 ## To repeat it
 
 As root, in about 16 minutes. `bench/` is the same in both commits. For the later fixes, put in 233727e and f181815.
@@ -168,7 +182,7 @@ done
 
 ## Not measured
 
-- Which fix costs what. Only sums were timed, and nothing was profiled.
+- Which of the pager's fixes costs what. Only sums were timed, and nothing was profiled.
 - The fixes between the batches, on their own. The comparisons ran at different times, so their figures cannot be chained.
 - The fixes after 50825bd, and for four of the six engines those after f47857c.
 - `memcached` after bf24070, so there is no new mean of all seven engines. Nor the other engines, or the small programs.

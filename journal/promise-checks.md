@@ -663,3 +663,16 @@ planted errors. **No read was wrong, and no page lost within the model.** F24 to
 
 27 scenarios ran on two busy cores, most on 9b7cce4d. New are `last_copies`, and on swap `hostile_container`, `local_user`, `nested_containers` and `loans_across_restarts`.
 All held, but for B5 in `swap_freed` on 55f0d584 ([bug 444](bug-444-dead-pages-beside-a-busy-survivor.md)). The new guests of `test_swap_guests.py` found bugs 1060, 1061 and 1068.
+
+## Seed 270109, on e2fe245b and af65ad7e
+
+112 of the 183 scenarios ran to their end: 89 without programs on e2fe245b and two cores, and 23 on swap, 16 of them on af65ad7e and nine cores. None of the pager's ran. No read was wrong, and no page was lost within the model.
+Of those, only `reclaim_without_a_disk` (bug 1067) and `reboots` (bug 57) broke a promise. Five earlier runs on two overloaded cores did too:
+
+| scenario | broken | then |
+|---|---|---|
+| `swap_disturb` | G6: 154 MiB under a limit of 48, during a renewal | [Bug 460](bug-460-renewal-passed-the-limit.md), of which that part is fixed. It held on af65ad7e. |
+| the same | B3: a reclaim seemed 6 MiB short | Probably slabs that were unparked between the two looks, which the judge now counts. The record cannot prove it. |
+| `swap_losses`, `swap_double_losses` | F5: programs were silent for 10 to 12 s | Both held on af65ad7e and nine cores. |
+| `storm` | B3 and F5, on time, at a load of 104 | Not run again. |
+| `slow_donor` | F24: reads were slowed 1.88 times | Not run again. |
