@@ -480,3 +480,6 @@ A second reader, who wrote none of these changes, read each against its old form
 | The mock `systemctl` of `handling.sh` and `failed_swap_off.sh` does not record `show` | As strict: what is set is still checked. |
 | `AContainerWaitsForAsLongAsItHasPagesThatCouldLeave` | **It follows the product:** the kill now needs pages that the kernel counts as unevictable. Both sides are checked. Bug 1063's scene is an expected failure again, as it was at e2fe245b. |
 | `calls_wait_when_swap_is_full` first removes the hog's cgroup | The scene is set up differently, and its checks are the same. |
+
+`test_a_copy_that_the_first_release_left_is_refused` failed once in a whole run: the agent saw the folder gone before the copy was back, and so the volume was refused for that reason. Nothing was served.
+The agent is now paused for that moment. The test demands the same refusal as before.

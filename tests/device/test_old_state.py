@@ -127,8 +127,10 @@ def test_a_copy_that_the_first_release_left_is_refused(cluster, state, start_dev
     else:
         wait_until(lambda: any(cluster[0].directory.glob("disk/volumes/*/witnessed")), "it has again")
         device.kill()
+    cluster[0].pause()  # If it saw the folder gone, it would free the slabs, and the refusal be for that.
     shutil.rmtree(state)
     copy_over(tmp_path / "backup", state)
+    cluster[0].resume()
     for _ in range(2):
         with pytest.raises(RuntimeError, match="put back from"):
             known_failure_if(start().connect().pread(PAGE, 0) == b"a" * PAGE)
