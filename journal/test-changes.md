@@ -483,3 +483,6 @@ A second reader, who wrote none of these changes, read each against its old form
 
 `test_a_copy_that_the_first_release_left_is_refused` failed once in a whole run: the agent saw the folder gone before the copy was back, and so the volume was refused for that reason. Nothing was served.
 The agent is now paused for that moment. The test demands the same refusal as before.
+
+`containers_stay_paged` failed once in a whole run: it paused the donors again before three of the four areas had heard from them, so `swap off` rightly refused before the `swapoff` in which it was to be killed.
+The scene now waits until every page is within reach. It makes the same checks.

@@ -20,6 +20,7 @@ containers_stay_paged() {
   signal_hosts CONT
   is_paged_as_before
   say "it is killed"
+  await "[ ! -e /run/spillway-swap/unreachable ]" # Or it would refuse before any swapoff.
   signal_hosts STOP
   spillway swap off &
   await is_in_swapoff
