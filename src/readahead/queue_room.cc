@@ -31,7 +31,7 @@ void QueueRoom::find_devices() {
 bool QueueRoom::is_there() const {
   return std::ranges::all_of(counts_, [](const Fd& count) {
     std::array<char, 32> text{};
-    (void)::pread(count.get(), text.data(), text.size() - 1, 0);
+    std::ignore = ::pread(count.get(), text.data(), text.size() - 1, 0);
     return std::strtoull(text.data(), nullptr, 10) <= kMostReadsUnderWay;
   });
 }
