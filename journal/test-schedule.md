@@ -16,7 +16,7 @@ After one build, `scripts/run-tests ci` has three phases. Each cell has cores of
 
 | | | |
 |---|---|---|
-| 8: the machine's swap | 6: the shared parts, unit tests, sanitized builds | 18: the swap engine's guests, six at a time; then those that time a stall, four at a time |
+| 8: the machine's swap, then the package's build | 6: the shared parts, unit tests, sanitized builds | 18: the swap engine's guests, six at a time; then those that time a stall, four at a time |
 | 24: the pager, and lint | 8: sanitized tests, fuzzing, the soak | |
 | 12: tests with deadlines | 20: the pager's guests, six at a time | |
 
