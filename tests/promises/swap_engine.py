@@ -76,6 +76,12 @@ def in_parts(scenario):
     return part(1, slice(8)), part(2, slice(8, 16)), part(3, slice(16, None))
 
 
+def signals(rig):
+    """The pager's scenario, whose commands are too small to page, and then a program that does."""
+    pager_triggers.signals(rig)
+    Program(rig, "heap")
+
+
 def freed(rig):
     """Programs page together, and die in every way. One outlives the others by 30 s."""
     _, donors = rig.cluster([0, 1, 2, 3], slab=M)
@@ -246,7 +252,7 @@ USING_THE_SWAP = [
         pager_triggers.next_jobs,
         *in_parts(pager_triggers.rare_calls),
         *in_parts(pager_triggers.rare_calls_amid_faults),
-        pager_triggers.signals,
+        signals,
         pager_triggers.stopped_jobs_loan,
         late_triggers.late_calls,
         late_triggers.waits_across_pauses,
