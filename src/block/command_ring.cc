@@ -16,6 +16,15 @@ Result<CommandRing> CommandRing::create(unsigned capacity) {
   return CommandRing(ring.release());
 }
 
+Result<CommandRing> CommandRing::create_and_pin(unsigned capacity, const LockedBuffer& buffers) {
+  TRY_ASSIGN(CommandRing ring, create(capacity));
+  const iovec whole{buffers.get(), buffers.get_deleter().size};
+  if (const int result = io_uring_register_buffers(ring.ring_.get(), &whole, 1); result < 0) {
+    return error_from_errno(-result, "pin buffers with an io_uring");
+  }
+  return ring;
+}
+
 void CommandRing::Close::operator()(io_uring* ring) const {
   io_uring_queue_exit(ring);
   delete ring;
@@ -23,12 +32,6 @@ void CommandRing::Close::operator()(io_uring* ring) const {
 
 int CommandRing::descriptor() const {
   return ring_->ring_fd;
-}
-
-Status CommandRing::pin(std::span<std::byte> memory) {
-  const iovec whole{memory.data(), memory.size()};
-  const int result = io_uring_register_buffers(ring_.get(), &whole, 1);
-  return result < 0 ? error_from_errno(-result, "pin buffers with an io_uring") : Status();
 }
 
 void CommandRing::add(const Fd& driver, uint32_t opcode, std::span<const std::byte> command,

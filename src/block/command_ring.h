@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/result.h"
+#include "block/locked_buffer.h"
 #include "os/fd.h"
 
 struct io_uring;
@@ -21,11 +22,12 @@ class CommandRing {
 
   // For up to `capacity` commands at once.
   static Result<CommandRing> create(unsigned capacity);
+  // Also keeps the kernel from moving these pages, for as long as the ring lasts. Compaction moves
+  // even locked pages, and a killed server cannot wait for that to end.
+  static Result<CommandRing> create_and_pin(unsigned capacity, const LockedBuffer& buffers);
 
   // Readable while there is a completion.
   int descriptor() const;
-  // Keeps the kernel from moving these pages for as long as the ring lasts.
-  Status pin(std::span<std::byte> memory);
   void add(const Fd& driver, uint32_t opcode, std::span<const std::byte> command, uint64_t tag);
   // Sends what has been added, and waits for that many completions. If it fails, call it again.
   Status submit(unsigned completions = 0);

@@ -61,9 +61,14 @@ FuseServer::FuseServer(EventLoop& loop, const Fd& connection, Device& device, Lo
       connection_(connection),
       device_(device),
       slots_(std::move(slots)),
+      pin_(CommandRing::create_and_pin(1, slots_)),
       retry_(loop.new_timer([this] { retry_shortened_reads(); })),
       after_replies_(loop.new_timer([this] { run_soft_interrupts(); })),
       unbound_socket_(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)) {
+  if (!pin_) {  // A loop device is for hosts that may have no io_uring.
+    spdlog::warn("a read can fail if this server is killed while the kernel moves its memory: {}",
+                 pin_.error().message);
+  }
   for (Slot& slot : std::span(reinterpret_cast<Slot*>(slots_.get()), kFuseSlots)) {
     free_.push_back(&slot);
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "block/command_ring.h"
 #include "block/device.h"
 #include "block/locked_buffer.h"
 #include "os/event_loop.h"
@@ -41,6 +42,7 @@ class FuseServer {
   const Fd& connection_;
   Device& device_;
   LockedBuffer slots_;
+  Result<CommandRing> pin_;
   std::vector<Slot*> free_;  // The one used last is used next, as it is in the processor's cache.
   std::vector<Slot*> shortened_reads_;
   std::unique_ptr<Timer> retry_;

@@ -35,9 +35,7 @@ const ublksrv_io_desc& descriptor_in(const LockedBuffer& descriptors, uint16_t t
 
 Result<std::unique_ptr<UblkServer>> UblkServer::start(EventLoop& loop, Fd channel, Device& device) {
   TRY_ASSIGN(LockedBuffer buffers, map_without_faults(size_t{kUblkTags} * kMaxUblkTransferBytes));
-  TRY_ASSIGN(CommandRing ring, CommandRing::create(kUblkTags));
-  // Compaction moves even locked pages, and a killed server cannot wait for that to end.
-  TRY(ring.pin({buffers.get(), buffers.get_deleter().size}));
+  TRY_ASSIGN(CommandRing ring, CommandRing::create_and_pin(kUblkTags, buffers));
   std::unique_ptr<UblkServer> server(
       new UblkServer(loop, std::move(channel), device, std::move(buffers), std::move(ring)));
   // In this order: if a process maps the descriptors and dies before it has fetched, Linux 6.12

@@ -53,7 +53,7 @@ a_second_standby_leaves() {
   [ ! -e "$SWAP/failure" ] || fail "it has reported that $(cat "$SWAP/failure")"
 }
 
-# Bug 922, on ublk.
+# Bug 922.
 buffers_are_pinned() {
   paged true
   await_successor none

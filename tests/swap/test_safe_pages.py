@@ -49,3 +49,8 @@ def test_neighbours_are_spared_before_the_server_knows_of_a_loss(kernel, transpo
     status = check("neighbours_are_spared_before_the_loss_is_known", kernel, transport, SMALL_AREA)
     known_failure_if(status == 128 + signal.SIGBUS)
     assert status == 0
+
+
+def test_the_kernel_cannot_move_the_buffers_of_a_loop_device():
+    """Bug 922."""
+    assert check("buffers_are_pinned", transport="loop") == 0
