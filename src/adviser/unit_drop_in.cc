@@ -26,13 +26,18 @@ std::string_view section_for(const Path& cgroup) {
 }
 
 Path drop_in_folder(const Path& cgroup) {
-  return Path(kRuntimeUnits) / (cgroup.filename().string() + ".d");
+  return Path(kRuntimeUnits) / (unit_name_of(cgroup) + ".d");
 }
 
 }  // namespace
 
 bool is_system_unit(const Path& cgroup) {
   return !section_for(cgroup).empty();
+}
+
+std::string unit_name_of(const Path& cgroup) {
+  const std::string name = cgroup.filename();
+  return name.substr(name.starts_with('_') ? 1 : 0);
 }
 
 Status add_drop_in(const Cgroup& cgroup) {

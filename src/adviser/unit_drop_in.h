@@ -10,6 +10,9 @@ namespace spillway::adviser {
 // A user's manager, or a container's, may have a unit of the same name as one of the system's.
 bool is_system_unit(const Path& cgroup);
 
+// systemd puts an underscore before a name that the kernel might use, such as memory.service.
+std::string unit_name_of(const Path& cgroup);
+
 // It does nothing but for a unit of the system's own manager, on cgroup v2.
 Status add_drop_in(const Cgroup& cgroup);
 // The same for all of an agent's containers. Release 0.1.0 gave them none.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <iomanip>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <sstream>
@@ -31,7 +32,7 @@ struct RaisedUnit {
   std::set<std::string>
       raised;  // Each PROPERTY=VALUE that systemd has been told, or is about to be.
 
-  Path name() const { return Path(cgroup).filename(); }
+  Path name() const { return adviser::unit_name_of(cgroup); }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RaisedUnit, cgroup, cgroup_id, is_transient, is_pod,
                                                 own, drop_ins_before, raised)
@@ -65,12 +66,25 @@ Path set_aside(Path drop_in) {
   return drop_in.replace_filename(drop_in.stem().string() + "-own.conf");
 }
 
+// The files that one of the unit's properties lists, but for those that have gone since systemd read
+// them, as the drop-in of a paged unit has.
+Result<std::vector<Path>> files_in(const RaisedUnit& unit, const std::string& property) {
+  TRY_ASSIGN(const std::string listed, output_of({"/bin/systemctl", "show", "--value",
+                                                  "--property=" + property, "--", unit.name()}));
+  std::vector<Path> files;
+  std::istringstream words(listed);
+  for (std::string file; words >> std::quoted(file);) {
+    if (std::error_code gone; exists(std::filesystem::symlink_status(file, gone))) {
+      files.emplace_back(file);
+    }
+  }
+  return files;
+}
+
 // A reload reads drop-ins by name. The copy is made only where it is needed, since it also outranks
 // what the owner writes later.
 Status keep_through_reloads(const RaisedUnit& unit, const Properties& raised) {
-  TRY_ASSIGN(std::string listed, output_of({"/bin/systemctl", "show", "--value",
-                                            "--property=DropInPaths", "--", unit.name()}));
-  std::erase_if(listed, [](char letter) { return letter == '\n' || letter == '"'; });
+  TRY_ASSIGN(const std::vector<Path> drop_ins, files_in(unit, "DropInPaths"));
   for (const auto& [property, value] : raised) {
     const Path ours = drop_in_of(unit, property);
     const Path lasting = lasting_drop_in_of(unit, property);
@@ -80,7 +94,7 @@ Status keep_through_reloads(const RaisedUnit& unit, const Properties& raised) {
       return other.parent_path() != ours.parent_path() && other.filename() > ours.filename() &&
              read_file(other).value_or(name).find(name) != std::string::npos;
     };
-    if (hides || std::ranges::any_of(split(listed, ' '), wins)) {
+    if (hides || std::ranges::any_of(drop_ins, wins)) {
       TRY_ASSIGN(const std::string text, read_file(ours));
       TRY(replace_file(last_drop_in_of(unit, property), text));
     }
@@ -127,12 +141,12 @@ Properties own_limits_of(const adviser::Record& record) {
 
 // The note goes first, so that this may be killed at any point.
 Status raise_unit(const Cgroup& cgroup, const Properties& own) {
-  const std::optional<uint64_t> limit = cgroup.limit();
-  Properties raised{{"MemoryMax", limit ? std::to_string(*limit) : "infinity"}};
+  // Not "infinity", which systemd takes for unset: it would then go by an older MemoryLimit=.
+  Properties raised{{"MemoryMax", std::to_string(cgroup.limit().value_or(INT64_MAX))}};
   if (own.contains("MemoryHigh")) {
     raised["MemoryHigh"] = "infinity";
   }
-  const Path name = cgroup.path().filename();
+  const Path name = adviser::unit_name_of(cgroup.path());
   RaisedUnit unit = read_note(kRaisedUnits / name).value_or(RaisedUnit());
   forget_what_the_owner_has_set_since(unit);
   unit.cgroup = cgroup.path();
@@ -148,7 +162,20 @@ Status raise_unit(const Cgroup& cgroup, const Properties& own) {
   TRY(make_directories(kRaisedUnits));
   TRY(replace_file(kRaisedUnits / name, nlohmann::json(unit).dump()));
   TRY(set_properties(unit, raised));
-  return unit.is_transient ? Status() : keep_through_reloads(unit, raised);
+  return keep_through_reloads(unit, raised);
+}
+
+// Its own file and then its drop-ins, in the order in which they count.
+Result<std::string> settings_of(const RaisedUnit& unit) {
+  std::string settings;
+  for (const char* property : {"FragmentPath", "DropInPaths"}) {
+    TRY_ASSIGN(const std::vector<Path> files, files_in(unit, property));
+    for (const Path& file : files) {
+      TRY_ASSIGN(const std::string text, read_file(file));
+      settings += text + '\n';
+    }
+  }
+  return settings;
 }
 
 // Its owner may have edited its files meanwhile. A reload would have systemd read them, but would
@@ -159,10 +186,10 @@ Properties own_limits_now(const RaisedUnit& unit) {
   }
   for (const auto& [property, text] : unit.drop_ins_before) {
     (void)write_file(drop_in_of(unit, property), text);
-    (void)write_file(last_drop_in_of(unit, property), "");  // `cat` fails if one has gone.
+    ::unlink(last_drop_in_of(unit, property).c_str());
   }
-  const Result<std::string> text = output_of({"/bin/systemctl", "cat", "--", unit.name()});
-  if (!text) {
+  const Result<std::string> text = settings_of(unit);
+  if (text.value_or("").empty()) {
     return unit.own;
   }
   Properties limits;
@@ -245,7 +272,7 @@ bool has_unit_limits_to_give_back() {
 
 void give_unit_limits_back() {
   for (RaisedUnit& unit : units_that_are_due()) {
-    for (const char* property : kRaisedProperties) {  // For now, `cat` may look for either name.
+    for (const char* property : kRaisedProperties) {  // For now, systemd may list either name.
       const Path lasting = lasting_drop_in_of(unit, property);
       (void)!::link(set_aside(lasting).c_str(), lasting.c_str());
     }

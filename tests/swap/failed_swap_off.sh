@@ -117,7 +117,7 @@ a_unit_gets_its_own_limits_back() {
   local unit=$top/job.service
   mkdir -p /run/systemd/system "$unit"
   printf 'MemoryHigh=%s\nMemoryMax=%s\n' $((15 * MIB)) $((16 * MIB)) >/tmp/unit
-  printf '#!/bin/sh\n[ "$1" != cat ] || exec cat /tmp/unit\n[ "$1" = show ] || echo "$*" >/tmp/told\n' >/bin/systemctl
+  printf '#!/bin/sh\n[ "$3" != --property=FragmentPath ] || echo /tmp/unit\n[ "$1" = show ] || echo "$*" >/tmp/told\n' >/bin/systemctl
   chmod +x /bin/systemctl
   echo 15M >"$unit/memory.high"
   start_lone_host
