@@ -247,7 +247,7 @@ class LeasingDonor final : public Donor, private Session::Host {
     if (tenant.slabs.empty()) {
       return;
     }
-    const std::string held = format_size(tenant.slabs.size() * options.slab_size);
+    const std::string held = format_size(tenant.held_bytes());
     if (options.park_grace && tenant.silence - options.lease > *options.park_grace) {
       spdlog::warn(
           "{} never came back: deleting its {}. If it was only paused or cut off, it has lost "

@@ -72,9 +72,9 @@ void Ledger::set_reclaiming(bool reclaiming) {
 
 // How much more the hard limits let it lease.
 uint64_t Ledger::quota_of(const Tenant& tenant) const {
-  const uint64_t size = options_.slab_size;
-  const uint64_t most = std::min(options_.volume_limit, kMaxSlabsPerTenant * size);
-  return std::min(minus_or_zero(most, tenant.slabs.size() * size), quotas_.room_for(tenant));
+  return std::min({minus_or_zero(kMaxSlabsPerTenant, tenant.slabs.size()) * options_.slab_size,
+                   minus_or_zero(options_.volume_limit, tenant.held_bytes()),
+                   quotas_.room_for(tenant)});
 }
 
 uint64_t Ledger::free_memory_for(const Tenant& tenant) const {

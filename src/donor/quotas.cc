@@ -51,8 +51,8 @@ void Quotas::recount(const std::map<Token, Tenant>& tenants) {
   for (const auto& [token, tenant] : tenants) {
     if (!tenant.slabs.empty()) {
       Account& account = accounts_[tenant.origin];
-      account.held_bytes += tenant.slabs.size() * options_.slab_size;
-      account.parked_bytes += (tenant.slabs.size() - tenant.slabs_in_memory()) * options_.slab_size;
+      account.held_bytes += tenant.held_bytes();
+      account.parked_bytes += tenant.parked_bytes();
     }
   }
   for (auto& [origin, account] : accounts_) {
