@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 namespace spillway {
 namespace {
@@ -108,6 +109,14 @@ void prefer_a_neighbour(std::vector<Offer*>& offers, const PlacementHistory& his
 size_t count_in_rack(const std::vector<Offer*>& offers, const Offer& offer) {
   return std::ranges::count(offers, offer.link->site().rack,
                             [](const Offer* other) { return other->link->site().rack; });
+}
+
+bool has_a_rack_in_two_zones(const std::vector<Offer*>& offers) {
+  std::map<std::string_view, std::string_view> zones;
+  return std::ranges::any_of(offers, [&](const Offer* offer) {
+    const Site& site = offer->link->site();
+    return !site.zone.empty() && zones.try_emplace(site.rack, site.zone).first->second != site.zone;
+  });
 }
 
 bool are_of_one_size(const std::vector<Offer*>& offers) {
@@ -220,8 +229,23 @@ Plan Planner::makeshift() const {
   return Plan{shape, grade, std::move(donors)};
 }
 
+// Where a rack's name is in two zones, the best donor may rule out all the others: some for their
+// zone and the rest for their rack. Then each of those has a turn as the first.
+std::vector<Offer*> Planner::pick(std::vector<Offer*> among, Spread spread) const {
+  std::vector<Offer*> most = pick_in_order(among, spread);
+  if (most.size() == spread.count || !has_a_rack_in_two_zones(among)) {
+    return most;
+  }
+  for (size_t i = 1; i < among.size() && most.size() < spread.count; ++i) {
+    std::swap(among[0], among[i]);  // The rest are in their first order again.
+    std::vector<Offer*> picked = pick_in_order(among, spread);
+    most = picked.size() > most.size() ? std::move(picked) : std::move(most);
+  }
+  return most;
+}
+
 // The best, on distinct hosts, and no more in one zone than a stripe can lose.
-std::vector<Offer*> Planner::pick(const std::vector<Offer*>& among, Spread spread) const {
+std::vector<Offer*> Planner::pick_in_order(const std::vector<Offer*>& among, Spread spread) const {
   std::vector<Offer*> picked;
   uint64_t bytes_left = max_bytes_;
   for (Offer* offer : among) {

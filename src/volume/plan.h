@@ -48,7 +48,8 @@ class Planner {
   };
 
   std::optional<Plan> on_donors_alone(Racks::Outside outside) const;
-  std::vector<Offer*> pick(const std::vector<Offer*>& among, Spread spread) const;
+  std::vector<Offer*> pick(std::vector<Offer*> among, Spread spread) const;
+  std::vector<Offer*> pick_in_order(const std::vector<Offer*>& among, Spread spread) const;
   std::vector<Offer*> pick_of_one_size(Spread spread) const;
   std::vector<Offer*> pick_of_any_size(Spread spread) const;
   size_t fair_share(Protection shape) const { return (shape.width() + racks_ - 1) / racks_; }
