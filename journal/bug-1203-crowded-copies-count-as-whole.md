@@ -12,7 +12,12 @@ upgraded last of all, and are not degraded.
 
 **Cost.** After a rack's return, `degraded_bytes` is above zero for as long as the pages take to move: 8 s, or what `repair_rate` allows.
 
-**What is left.** A running volume finds the rack within about 2 s, and until then shows zero. To count such stripes while the rack is away would close that gap.
-But a volume whose third rack is dead, drained or full would then never be whole, against F2, and a critical alert would stand for good. That was not tried.
+**What is left.** A running volume finds the rack within about 2 s, and until then shows zero.
+
+**Tried: counting such stripes while the rack is away.** That closes the gap. But with its third rack dead the volume was never whole: the test waited 30 s for it in vain.
+A rack that is dead, drained or full would hold `degraded_bytes` above zero for good, against F5, and with it a critical alert and every procedure that waits for zero. It was not kept.
+
+**Why no fix saves the pages.** While two racks are up, one of them has two of any three copies, so that rack and one host hold them all. The third may return, and those fail, before a byte can be sent.
+Only a copy on local disk would be out of their reach. A host need not have one, and it would have to hold all that the volume has stored.
 
 **Test.** `device/test_rack_and_host` fails without the fix. Its case of a volume that has not found the rack is expected to fail.

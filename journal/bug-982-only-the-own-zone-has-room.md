@@ -11,4 +11,10 @@ They count as degraded until then, and may pass the borrow limit to get there. M
 
 **Cost.** Such pages do not survive the loss of the own zone's donors, against F26. With no other place, a write can only wait, as it did, or be left so. A drain still waits for something better.
 
+**Tried: no last resort.** That keeps F26 for new writes by never acknowledging them. The write in `device/test_one_zone_left` then hung, and so did all three cases of `OwnZone`'s test: it is this bug as it was first found.
+Repairs wait too, so pages that have lost their copy in the other zone stay on one donor, where the last resort gives them two racks. It was not kept.
+
+**Why no fix keeps both.** With no room in another zone or on local disk, every place that is left is a donor of the own zone. A page-out is either put there, or waits.
+If the other zone is dead, as in the test, the older pages are in the own zone alone as well, whatever is done with new ones.
+
 **Test.** `device/test_one_zone_left` and `OwnZone.IsTheLastResortWithoutLocalDiskAndIsLeftEvenAtTheBorrowLimit`. `test_they_outlive_the_own_zones_donors` is expected to fail.
