@@ -14,7 +14,14 @@ A search that the limit has cut short no longer counts as a lack of racks.
 
 **Cost.** It passes the limit by a stripe or so meanwhile.
 
-**What is left.** Spreading needs room for a whole stripe. If only the rack that has returned has any, or its slabs are too large for the limit, the pages stay crowded, and only `makeshift_bytes` shows it.
-To replace one member in place would do, and was not tried. Nor was it tested whether page-outs that wait all the time can keep the search from its turn.
+**When only the returning rack has room.** Spreading needed room for a whole stripe. Now a member that shares a rack is replaced in place, as for a repair, and the stripe's record gets its new grade.
+That also works while page-outs wait at the limit, which had kept the search from its turn. The stripes count as degraded for as long as a rack that they lack has room, even if its slabs are too large for the limit.
+With a pause after each member, 4+2 took over 30 s in `Crowded`, so the next search now begins as soon as one is done.
 
-**Tests.** `Spreading`, and `device/test_spreading_at_the_borrow_limit`, whose case at the limit fails without the fix. Its case of full racks is expected to fail.
+**Its cost.** A stripe takes no writes while its member is copied. Room moves from the returning rack to the crowded ones. With slabs too large for the limit, `degraded_bytes` stays above zero until that is raised.
+
+**What is left.** If the rack returns full, or with smaller slabs, the pages stay crowded. `makeshift_bytes`, its alert and the log say so, but `degraded_bytes` is zero.
+A smaller slab cannot hold a member's rows. To count those stripes as degraded all the same [was tried](bug-1203-crowded-copies-count-as-whole.md); it would stall a change of `slab` that goes rack by rack.
+
+**Tests.** `Spreading`, `Crowded`, and `device/test_spreading_at_the_borrow_limit`, whose cases at the limit and with full racks fail without the fixes.
+In `device/test_crowded_beside_other_slabs`, the case of smaller slabs is expected to fail.

@@ -297,7 +297,9 @@ Stripe* Layout::add(Protection shape, Grade grade, Stripe::Members members) {
 }
 
 bool Layout::replace_members(Stripe& stripe, Newcomers& newcomers) {
+  CHECK(&stripe == frozen_);
   StripeDescription description = stripe.record().description();
+  description.grade = stripe.grade_with(newcomers);
   for (const auto& [i, newcomer] : newcomers) {
     description.members[i] = description_of(*newcomer);
   }

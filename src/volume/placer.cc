@@ -100,7 +100,7 @@ uint64_t Placer::bytes_on_disk() const {
 }
 
 // False if another volume has taken the room since this search began.
-bool Placer::claim_leases(const std::vector<Offer*>& donors, Grade floor) const {
+bool Placer::claim_leases(const std::vector<Offer*>& donors, bool may_pass_limit) const {
   uint64_t more = 0;
   for (const Offer* offer : donors) {
     more += offer->stage == Offer::Stage::kOpen ? offer->load.slab_size : 0;
@@ -109,11 +109,15 @@ bool Placer::claim_leases(const std::vector<Offer*>& donors, Grade floor) const 
   if (more == 0 || !share.has_others()) {
     return true;
   }
-  if (replacing_ && layout_.leased_bytes_to_replace(floor) != 0) {
+  if (may_pass_limit) {
     share.hold(links_.leased_bytes() + more);
     return true;
   }
   return share.try_hold(links_.leased_bytes() + more, borrow_terms(context_.options));
+}
+
+bool Placer::replaces_slabs(Grade floor) const {
+  return replacing_ && layout_.leased_bytes_to_replace(floor) != 0;
 }
 
 bool Placer::has_just_failed(Grade floor) const {
@@ -148,6 +152,10 @@ void Placer::step() {
     disk_retry_at_ = context_.now() + kDiskRetry;
     disk_problem_ = "a write to it failed";
   }
+  if (awaits_replacer_ && !replacer_.is_busy()) {
+    awaits_replacer_ = false;
+    retry_at_ = {};  // The next member may take its turn.
+  }
   const std::optional<Grade> floor = std::exchange(floor_, std::nullopt);
   const bool only_quick = std::exchange(only_quick_, false);
   const bool replacing = std::exchange(replacement_wanted_, false);
@@ -178,11 +186,16 @@ void Placer::start(Grade floor, bool replacing) {
   const uint64_t limit = to_replace != 0 ? highest_limit_ : allowance;
   max_bytes_ = layout_.is_short_of_stripes() ? 0 : minus_or_zero(limit, borrowed);
   max_slabs_ = max_bytes_ / options.slab_size;
+  headroom_ = minus_or_zero(allowance, links_.leased_bytes());
+  // Members can be replaced in place, even if the limit has no room for a stripe.
+  const bool may_replace_in_place =
+      replacing && layout_.leased_bytes_to_replace(Grade::kWhole) != 0;
+  judges_racks_ = may_replace_in_place || max_slabs_ >= options.protection.width();
   const bool thorough = floor == kAnyGrade && context_.now() >= scarce_until_;
   const size_t probes =
       thorough ? kThoroughProbes : kBriefProbesPerMember * options.protection.width();
   links_.close_unused();  // A donor that refused a moment ago may only have been restarting.
-  survey_.emplace(context_, links_, history_, max_slabs_ > 0 ? probes : 0);
+  survey_.emplace(context_, links_, history_, max_slabs_ > 0 || may_replace_in_place ? probes : 0);
   decide_at_ = Instant::max();
 }
 
@@ -288,8 +301,8 @@ bool Placer::reserve_disk(const Plan& plan) {
 }
 
 // True once all have granted their slabs. Otherwise it may have ended the search.
-bool Placer::lease_from(const std::vector<Offer*>& donors, Grade floor) {
-  if (!claim_leases(donors, floor)) {
+bool Placer::lease_from(const std::vector<Offer*>& donors, bool may_pass_limit) {
+  if (!claim_leases(donors, may_pass_limit)) {
     end_search();
     return false;
   }
@@ -312,8 +325,10 @@ void Placer::do_without_a_stripe(Grade floor) {
     vacancies = vacancies ? vacancies : search.for_recoding();
     layout_.set_merger(stuck_ && !vacancies ? search.for_merging() : Layout::Merger());
   }
+  const bool spreads = !replacer_.is_busy() && !vacancies;
+  vacancies = spreads ? search.for_spreading(headroom_) : vacancies;
   if (vacancies) {
-    if (!lease_from(vacancies->donors, floor)) {
+    if (!lease_from(vacancies->donors, spreads || replaces_slabs(floor))) {
       return;
     }
     Newcomers newcomers;
@@ -322,12 +337,13 @@ void Placer::do_without_a_stripe(Grade floor) {
       newcomers[i] = std::move((*offer++)->member);
     }
     replacer_.begin(*vacancies->stripe, std::move(newcomers));
+    awaits_replacer_ = true;
   }
   fail(floor);
 }
 
 void Placer::carry_out(Plan plan, Grade floor) {
-  if (!lease_from(plan.donors, floor)) {
+  if (!lease_from(plan.donors, replaces_slabs(floor))) {
     return;
   }
   remember(plan.donors);
@@ -378,9 +394,7 @@ void Placer::fail(Grade floor) {
   const bool only_this =
       floor == kAnyGrade && !replacing_ && max_slabs_ < context_.options.protection.width();
   for (auto grade = static_cast<size_t>(floor); grade < (only_this ? 1 : kGrades); ++grade) {
-    const bool is_urgent =
-        Grade(grade) == kAnyGrade || (replacer_.is_busy() && replacing_ && Grade(grade) == floor);
-    retry_at_[grade] = now + (is_urgent ? kRetry : kUpgradeRetry);
+    retry_at_[grade] = now + (Grade(grade) == kAnyGrade ? kRetry : kUpgradeRetry);
   }
   if (floor == kAnyGrade && !std::exchange(stuck_, true)) {
     spdlog::warn(
@@ -393,9 +407,10 @@ void Placer::fail(Grade floor) {
   context_.wake();
 }
 
-// A search that the borrow limit has cut short says nothing of them.
 void Placer::note_racks(bool have_room) {
-  if (have_room || max_slabs_ >= context_.options.protection.width()) {
+  have_room =
+      have_room || VacancySearch(context_, layout_, *survey_, max_bytes_).finds_a_lacking_rack();
+  if (have_room || judges_racks_) {
     context_.racks_are_scarce = !have_room;
   }
 }

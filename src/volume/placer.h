@@ -57,8 +57,9 @@ class Placer {
   bool may_decide(Instant now);
   bool may_settle() const;
   uint64_t bytes_on_disk() const;
-  bool claim_leases(const std::vector<Offer*>& donors, Grade floor) const;
-  bool lease_from(const std::vector<Offer*>& donors, Grade floor);
+  bool replaces_slabs(Grade floor) const;
+  bool claim_leases(const std::vector<Offer*>& donors, bool may_pass_limit) const;
+  bool lease_from(const std::vector<Offer*>& donors, bool may_pass_limit);
   void do_without_a_stripe(Grade floor);
   bool reserve_disk(const Plan& plan);
   void carry_out(Plan plan, Grade floor);
@@ -84,13 +85,16 @@ class Placer {
   Instant disk_retry_at_{};
   std::string disk_problem_;
   bool stuck_ = false;
+  bool awaits_replacer_ = false;
   Grade last_grade_ = Grade::kWhole;
 
   // Of the search at hand.
   std::optional<Survey> survey_;
   uint64_t max_bytes_ = 0;
   size_t max_slabs_ = 0;
-  uint64_t highest_limit_;  // What was leased before the limit was lowered may be replaced.
+  uint64_t headroom_ = 0;      // Under the borrow limit, with nothing counted as freed.
+  bool judges_racks_ = false;  // The limit has not cut it short.
+  uint64_t highest_limit_;     // What was leased before the limit was lowered may be replaced.
   bool replacing_ = false;
   Instant decide_at_{};
   std::unique_ptr<DiskMember> disk_;

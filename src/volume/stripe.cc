@@ -60,6 +60,7 @@ void Stripe::swap_members(Newcomers& newcomers, StripeRecord& record) {
     std::swap(members_[i], newcomer);
   }
   std::swap(record_, record);
+  grade_ = record_.description().grade;
 }
 
 void Stripe::record_damage() {
@@ -77,6 +78,17 @@ MemberMask Stripe::holders_of_live_pages() const {
   MemberMask holders = 0;
   for_each_page([&](Cell cell, PageNumber) { holders |= bit(cell.column); });
   return holders;
+}
+
+MemberMask Stripe::members_in(const std::string& rack) const {
+  return members_where(
+      [&](const Member& one) { return one.link() != nullptr && one.link()->site().rack == rack; });
+}
+
+MemberMask Stripe::members_that_share_a_rack() const {
+  return members_where([this](const Member& one) {
+    return one.link() != nullptr && std::popcount(members_in(one.link()->site().rack)) > 1;
+  });
 }
 
 // Reads stay within the rack if they can. Only a donor that gets many reads stays awake, so
@@ -155,14 +167,32 @@ bool Stripe::depends_on_one_rack() const {
 
 bool Stripe::has_all_spares_in_one_rack() const {
   const auto fills_its_rack = [this](const Member& member) {
-    const auto is_there = [&](const Member& other) {
-      return other.link() != nullptr && other.link()->site().rack == member.link()->site().rack;
-    };
     return member.link() != nullptr &&
-           std::cmp_greater_equal(std::popcount(members_where(is_there)), shape_.spare);
+           std::cmp_greater_equal(std::popcount(members_in(member.link()->site().rack)),
+                                  shape_.spare);
   };
   return shape_.spare > 1 && grade_ > Grade::kPartlyLocal && grade_ < Grade::kWhole &&
          members_where(fills_its_rack) != 0;
+}
+
+Grade Stripe::grade_with(const Newcomers& newcomers) const {
+  if (grade_ != Grade::kCrowded) {
+    return grade_;
+  }
+  const auto donor = [&](unsigned i) -> const DonorLink& {
+    return *(newcomers.contains(i) ? newcomers.at(i) : members_[i])->link();
+  };
+  for (unsigned i = 0; i < members_.size(); ++i) {
+    unsigned in_its_zone = 0;
+    for (unsigned other = 0; other < i; ++other) {
+      in_its_zone +=
+          donor(i).shares_a_zone_with(donor(other), shape_, Racks::Outside::kPossible) ? 1 : 0;
+      if (donor(i).site().rack == donor(other).site().rack || in_its_zone >= shape_.spare) {
+        return grade_;
+      }
+    }
+  }
+  return Grade::kWhole;
 }
 
 bool Stripe::depends_on_one_zone() const {

@@ -52,7 +52,8 @@ class Stripe {
   bool is_last_resort() const { return grade_ == kAnyGrade && shape_.spare > 0; }
   Member& member(unsigned i) const { return *members_[i]; }
   const StripeRecord& record() const { return record_; }
-  // `record` names them, and has the same cells. Both arguments are left with the old ones.
+  // `record` names them, and has the same cells. Both arguments are left with the old ones. It
+  // takes the record's grade, and so must be offering no pages.
   void swap_members(Newcomers& newcomers, StripeRecord& record);
 
   // The members for which `test` holds.
@@ -79,6 +80,8 @@ class Stripe {
   MemberMask holders_of(uint32_t column) const;
   // Of a coded stripe: the members that hold a live page as it is.
   MemberMask holders_of_live_pages() const;
+  MemberMask members_in(const std::string& rack) const;
+  MemberMask members_that_share_a_rack() const;
   // The one that should be read first. `among` must not be empty.
   unsigned best_to_read(MemberMask among) const;
 
@@ -100,6 +103,8 @@ class Stripe {
   bool depends_on_one_rack() const;
   // Some members share a rack, whose loss would leave it no spare.
   bool has_all_spares_in_one_rack() const;
+  // The grade that it would have with these members.
+  Grade grade_with(const Newcomers& newcomers) const;
   bool depends_on_one_zone() const;          // See Racks::share_a_zone().
   bool is_enough(MemberMask members) const;  // To read every page.
 

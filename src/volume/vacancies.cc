@@ -12,6 +12,14 @@ namespace {
 // The emptiest. Each pair is looked at, five times a second.
 constexpr size_t kMostCandidatesForMerging = 128;
 
+std::vector<const DonorLink*> holders_of(const Stripe& stripe) {
+  std::vector<const DonorLink*> holders(stripe.shape().width());
+  for (unsigned i = 0; i < holders.size(); ++i) {
+    holders[i] = stripe.member(i).link();
+  }
+  return holders;
+}
+
 bool can_stand_in(const DonorLink& donor, unsigned vacancy,
                   const std::vector<const DonorLink*>& holders, Protection shape) {
   const Site& site = donor.site();
@@ -51,7 +59,7 @@ std::optional<Vacancies> VacancySearch::for_repair() const {
   std::optional<Vacancies> found;
   layout_.for_each_stripe([&](Stripe& stripe) {
     if (!found && !offers.empty()) {
-      found = match(stripe, stripe.members_where(is_away), offers);
+      found = match(stripe, stripe.members_where(is_away), offers, max_bytes_);
     }
   });
   return found ? found : find_one(cannot_serve_again);
@@ -61,7 +69,7 @@ std::optional<Vacancies> VacancySearch::for_drain() const {
   return find_one([](const Member& one) { return one.standing == Standing::kLeaving; });
 }
 
-// If its own donor has room, it can be unparked.
+// If its own donor has room, it can be unparked, unless that now lends slabs of another size.
 std::optional<Vacancies> VacancySearch::find_one(bool (*test)(const Member&)) const {
   const std::vector<Offer*> offers = survey_.usable();
   std::optional<Vacancies> found;
@@ -69,10 +77,12 @@ std::optional<Vacancies> VacancySearch::find_one(bool (*test)(const Member&)) co
     for (const unsigned i : SetBits(found || offers.empty() ? 0 : stripe.members_where(test))) {
       const DonorLink* const own = stripe.member(i).link();
       std::vector<Offer*> others = offers;
-      std::erase_if(others, [own](const Offer* one) { return one->link.get() == own; });
+      std::erase_if(others, [&](const Offer* one) {
+        return one->link.get() == own && one->load.slab_size == stripe.member(i).size();
+      });
       const MemberMask trusted = stripe.members_where(std::not_fn(&Member::damaged)) & ~bit(i);
       if (!found && own != nullptr && stripe.is_enough(trusted)) {
-        found = match(stripe, bit(i), others);
+        found = match(stripe, bit(i), others, max_bytes_);
       }
     }
   });
@@ -102,10 +112,56 @@ std::optional<Vacancies> VacancySearch::for_recoding() const {
   std::optional<Vacancies> found;
   layout_.for_each_stripe([&](Stripe& stripe) {
     for (const unsigned i : SetBits(found ? 0 : copies_on_full_donors(stripe))) {
-      found = found ? found : match(stripe, bit(i), offers);
+      found = found ? found : match(stripe, bit(i), offers, max_bytes_);
     }
   });
   return found;
+}
+
+std::optional<Vacancies> VacancySearch::for_spreading(uint64_t max_growth) const {
+  std::optional<Vacancies> found;
+  layout_.for_each_stripe([&](Stripe& stripe) {
+    for (const unsigned i : SetBits(found ? 0 : members_to_spread(stripe))) {
+      found = found ? found
+                    : match(stripe, bit(i), offers_to_spread(stripe, i),
+                            stripe.member(i).size() + max_growth);
+    }
+  });
+  return found && layout_.leased_bytes_to_replace(kAnyGrade) == 0 ? found : std::nullopt;
+}
+
+bool VacancySearch::finds_a_lacking_rack() const {
+  bool found = false;
+  layout_.for_each_stripe([&](const Stripe& stripe) {
+    for (const unsigned i : SetBits(found ? 0 : members_to_spread(stripe))) {
+      found = found || &stripe == layout_.frozen() || !offers_to_spread(stripe, i).empty();
+    }
+  });
+  return found;
+}
+
+MemberMask VacancySearch::members_to_spread(const Stripe& stripe) const {
+  if (stripe.live_pages() == 0 || !context_.racks.are_one_for_each() ||
+      !stripe.has_all_spares_in_one_rack()) {
+    return 0;
+  }
+  return stripe.members_that_share_a_rack();
+}
+
+std::vector<Offer*> VacancySearch::offers_to_spread(const Stripe& stripe, unsigned member) const {
+  const std::vector<const DonorLink*> holders = holders_of(stripe);
+  std::vector<Offer*> offers = survey_.usable();
+  std::erase_if(offers, [&](const Offer* one) {
+    const bool is_kept_for_code = stripe.grade() == Grade::kUncoded && one->is_last_slab();
+    return is_kept_for_code || stripe.members_in(one->link->site().rack) != 0 ||
+           !is_large_enough(*one, stripe) ||
+           !can_stand_in(*one->link, member, holders, stripe.shape());
+  });
+  return offers;
+}
+
+bool VacancySearch::is_large_enough(const Offer& offer, const Stripe& stripe) const {
+  return offer.load.slab_size >= stripe.rows() * context_.options.page_size;
 }
 
 Layout::Merger VacancySearch::for_merging() const {
@@ -139,7 +195,8 @@ MemberMask VacancySearch::copies_on_full_donors(const Stripe& stripe) const {
 }
 
 std::optional<Vacancies> VacancySearch::match(Stripe& stripe, MemberMask members,
-                                              const std::vector<Offer*>& offers) const {
+                                              const std::vector<Offer*>& offers,
+                                              uint64_t max_bytes) const {
   const MemberMask others = low_bits(stripe.shape().width()) & ~members;
   const MemberMask answering =
       stripe.members_where([](const Member& one) { return !one.is_gone() && one.can_ask(); });
@@ -149,15 +206,11 @@ std::optional<Vacancies> VacancySearch::match(Stripe& stripe, MemberMask members
     return std::nullopt;
   }
   Vacancies found{&stripe, members};
-  uint64_t max_bytes = max_bytes_;
-  std::vector<const DonorLink*> holders(stripe.shape().width());
-  for (unsigned i = 0; i < holders.size(); ++i) {
-    holders[i] = stripe.member(i).link();
-  }
+  std::vector<const DonorLink*> holders = holders_of(stripe);
   for (const unsigned i : SetBits(found.members)) {
     auto fitting = offers | std::views::filter([&](const Offer* one) {
-                     return one->load.slab_size >= stripe.rows() * context_.options.page_size &&
-                            one->load.slab_size <= max_bytes &&
+                     return is_large_enough(*one, stripe) &&
+                            one->load.slab_size <= std::max(max_bytes, stripe.member(i).size()) &&
                             can_stand_in(*one->link, i, holders, stripe.shape());
                    });
     const auto offer =
@@ -167,7 +220,7 @@ std::optional<Vacancies> VacancySearch::match(Stripe& stripe, MemberMask members
     }
     found.donors.push_back(*offer);
     holders[i] = (*offer)->link.get();
-    max_bytes -= (*offer)->load.slab_size;
+    max_bytes = minus_or_zero(max_bytes, (*offer)->load.slab_size);
   }
   return found;
 }

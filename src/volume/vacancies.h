@@ -18,7 +18,8 @@ struct Vacancies {
 
 class VacancySearch {
  public:
-  // `max_bytes` is what the volume may still borrow.
+  // `max_bytes` is what the volume may still borrow. A slab that is no larger than the one that
+  // it replaces may pass that.
   VacancySearch(const Context& context, const Layout& layout, const Survey& survey,
                 uint64_t max_bytes)
       : context_(context), layout_(layout), survey_(survey), max_bytes_(max_bytes) {}
@@ -29,15 +30,23 @@ class VacancySearch {
   std::optional<Vacancies> for_drain() const;
   // A copy on a full donor, which a coded stripe would need a slab of. See Recoding.
   std::optional<Vacancies> for_recoding() const;
+  // A member that shares a rack, and a donor in one that the stripe lacks. The new slab is at most
+  // `max_growth` larger than the old. Repairs and drains have first call on the room.
+  std::optional<Vacancies> for_spreading(uint64_t max_growth) const;
+  // Whether there is such a donor, even if something else is in the way.
+  bool finds_a_lacking_rack() const;
   // For when no donor has a slab for a repair: two stripes whose pages fit in one, and of which the
   // source has a slab on a donor that the target could do with. Both are null if there are none.
   Layout::Merger for_merging() const;
 
  private:
-  // One member for which `test` holds, and another donor than its own.
+  // One member for which `test` holds, and a donor that cannot simply unpark it.
   std::optional<Vacancies> find_one(bool (*test)(const Member&)) const;
   std::optional<Vacancies> match(Stripe& stripe, MemberMask members,
-                                 const std::vector<Offer*>& offers) const;
+                                 const std::vector<Offer*>& offers, uint64_t max_bytes) const;
+  MemberMask members_to_spread(const Stripe& stripe) const;
+  std::vector<Offer*> offers_to_spread(const Stripe& stripe, unsigned member) const;
+  bool is_large_enough(const Offer& offer, const Stripe& stripe) const;
   MemberMask copies_on_full_donors(const Stripe& stripe) const;
 
   const Context& context_;

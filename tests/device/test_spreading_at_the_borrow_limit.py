@@ -2,17 +2,15 @@
 
 import contextlib
 
-import nbd
 import pytest
 
 from harness import MIB, wait_until
-from harness.checks import KnownFailure, assert_same, known_failure_if
+from harness.checks import assert_same
 
 pytestmark = pytest.mark.idle
 
 
-@pytest.mark.parametrize("limit, others_are_full", [("1G", False), ("24M", False), pytest.param(
-    "1G", True, marks=pytest.mark.xfail(raises=KnownFailure, reason="bug 1222: spreading needs a whole stripe"))])
+@pytest.mark.parametrize("limit, others_are_full", [("1G", False), ("24M", False), ("1G", True), ("24M", True)])
 def test_so_they_survive_a_rack_and_a_host(start_cluster, start_device, limit, others_are_full):
     home, *donors = start_cluster(hosts=7, racks=3, lend="64M", slab="1M").hosts
     home.configure(borrow_limit=limit)
@@ -43,9 +41,5 @@ def test_so_they_survive_a_rack_and_a_host(start_cluster, start_device, limit, o
         donor.kill()
     for donor in lost:
         donor.restart()
-    try:
-        assert_same(device.read(), data)
-    except nbd.Error as error:
-        known_failure_if(is_crowded and error.errno == "EIO")
-        raise
-    known_failure_if(is_crowded)
+    assert_same(device.read(), data)
+    assert not is_crowded

@@ -47,4 +47,89 @@ TEST_P(Spreading, PassesTheBorrowLimitOnlyForAWhile) {
   EXPECT_EQ(volume.lost_pages(), 0);
 }
 
+// Sixteen full stripes, made while one rack was away. It is still away, and the others are full.
+class Crowded : public Spreading {
+ protected:
+  static constexpr uint32_t kStripes = 16;
+
+  void SetUp() override {
+    VolumeOptions options = cluster.volume_options(std::get<0>(GetParam()));
+    options.borrow_limit = kStripes * racks * kTestSlabSize;
+    options.borrow_share = {budget, 0};
+    options.borrow_limit += racks * kTestSlabSize;  // For the volume that it shares with.
+    volume.emplace(cluster, options, &state);
+    volume->machine().disk().limit = 0;
+    cluster.crash(0);
+    cluster.crash(racks);
+    ASSERT_TRUE(volume->write(CheckedVolume::range(0, pages)));
+    for (size_t i = 0; i < cluster.size(); ++i) {
+      if (cluster.is_running(i)) {
+        cluster.donor(i).set_offer(cluster.donor(i).stats().lent_bytes);
+      }
+    }
+  }
+
+  void bring_the_rack_back() {
+    cluster.start(0);
+    cluster.start(racks);
+  }
+
+  void expect_to_survive_a_rack_and_a_host() {
+    EXPECT_EQ(volume->stats().degraded_bytes, 0);
+    for (const size_t donor : {size_t{1}, racks + 1, size_t{2}}) {
+      cluster.crash(donor);
+    }
+    EXPECT_TRUE(volume->read_all());
+    EXPECT_EQ(volume->lost_pages(), 0);
+  }
+
+  const Protection shape = *Protection::parse(std::get<0>(GetParam()));
+  const size_t racks = shape.width();
+  const uint32_t pages = (kStripes * kTestSlabPages - kMaxBatchPages) * shape.data;
+  TestCluster cluster{{.donors = 2 * racks, .racks = racks, .seed = std::get<1>(GetParam())}};
+  Budget budget{2};
+  HeapStateStore state;
+  std::optional<CheckedVolume> volume;
+};
+INSTANTIATE_TEST_SUITE_P(Racks, Crowded,
+                         testing::Combine(testing::Values("3", "4+2"),
+                                          testing::Range<uint64_t>(1, 5), testing::Bool()));
+
+TEST_P(Crowded, SpreadsInPlaceAndIsDegradedUntilThen) {
+  if (std::get<2>(GetParam())) {
+    volume->start_write(CheckedVolume::range(0, kMaxBatchPages));
+    for (uint32_t batch = 0; batch < 2 * shape.data; ++batch) {  // More than there is room for.
+      volume->start_write(CheckedVolume::range(pages + batch * kMaxBatchPages, kMaxBatchPages));
+    }
+  }
+  cluster.world().run_for(10s);
+  ASSERT_EQ(volume->stats().waiting_for_room, std::get<2>(GetParam()));
+  const uint64_t leased = volume->stats().leased_bytes;
+  bring_the_rack_back();
+  ASSERT_TRUE(cluster.world().run_until([&] { return volume->stats().degraded_bytes > 0; }, 10s));
+  ASSERT_TRUE(cluster.world().run_until([&] { return volume->stats().degraded_bytes == 0; }, 60s));
+  EXPECT_LE(volume->stats().leased_bytes, leased);
+  EXPECT_EQ(volume->stats().makeshift_bytes, 0);
+  volume->discard(CheckedVolume::range(kTestSlabPages * shape.data, pages / 2));
+  ASSERT_TRUE(volume->settle(30s));
+  expect_to_survive_a_rack_and_a_host();
+}
+
+TEST_P(Crowded, OutlivesAKillAndALossAtAnyMoment) {
+  bring_the_rack_back();
+  std::mt19937_64 random(std::get<1>(GetParam()));
+  for (int kill = 0; kill < 8; ++kill) {
+    const uint64_t lent = cluster.lent_bytes();
+    cluster.world().run_until([&] { return cluster.lent_bytes() > lent; }, 5s);
+    cluster.world().run_for(1us * (random() % 3000));
+    if (kill == 4 && std::get<2>(GetParam())) {
+      cluster.start(random() % cluster.size());
+    }
+    volume->revive();
+    ASSERT_TRUE(volume->read_all());
+  }
+  ASSERT_TRUE(volume->becomes_whole());
+  expect_to_survive_a_rack_and_a_host();
+}
+
 }  // namespace spillway::spreading_test
