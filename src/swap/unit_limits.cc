@@ -20,7 +20,7 @@ namespace {
 
 using Properties = std::map<std::string, std::string>;
 
-constexpr std::array kRaisedProperties = {"MemoryMax", "MemoryHigh"};
+constexpr std::array kRaisedProperties = {"MemoryMax", "MemoryLimit", "MemoryHigh"};
 
 struct RaisedUnit {
   std::string cgroup;
@@ -66,11 +66,21 @@ Path set_aside(Path drop_in) {
   return drop_in.replace_filename(drop_in.stem().string() + "-own.conf");
 }
 
-// The files that one of the unit's properties lists, but for those that have gone since systemd read
-// them, as the drop-in of a paged unit has.
+Result<std::string> property_of(const RaisedUnit& unit, const std::string& property) {
+  return output_of(
+      {"/bin/systemctl", "show", "--value", "--property=" + property, "--", unit.name()});
+}
+
+// Nothing if it is "infinity".
+std::optional<uint64_t> limit_of(const RaisedUnit& unit, const std::string& property) {
+  const std::string line = property_of(unit, property).value_or("");
+  return parse_number<uint64_t>(line.substr(0, line.find('\n')));
+}
+
+// The files that one of the unit's properties lists, but for those that have gone since systemd
+// read them, as the drop-in of a paged unit has.
 Result<std::vector<Path>> files_in(const RaisedUnit& unit, const std::string& property) {
-  TRY_ASSIGN(const std::string listed, output_of({"/bin/systemctl", "show", "--value",
-                                                  "--property=" + property, "--", unit.name()}));
+  TRY_ASSIGN(const std::string listed, property_of(unit, property));
   std::vector<Path> files;
   std::istringstream words(listed);
   for (std::string file; words >> std::quoted(file);) {
@@ -140,12 +150,7 @@ Properties own_limits_of(const adviser::Record& record) {
 }
 
 // The note goes first, so that this may be killed at any point.
-Status raise_unit(const Cgroup& cgroup, const Properties& own) {
-  // Not "infinity", which systemd takes for unset: it would then go by an older MemoryLimit=.
-  Properties raised{{"MemoryMax", std::to_string(cgroup.limit().value_or(INT64_MAX))}};
-  if (own.contains("MemoryHigh")) {
-    raised["MemoryHigh"] = "infinity";
-  }
+Status raise_unit(const Cgroup& cgroup, Properties own) {
   const Path name = adviser::unit_name_of(cgroup.path());
   RaisedUnit unit = read_note(kRaisedUnits / name).value_or(RaisedUnit());
   forget_what_the_owner_has_set_since(unit);
@@ -153,6 +158,18 @@ Status raise_unit(const Cgroup& cgroup, const Properties& own) {
   unit.cgroup_id = cgroup.id();
   unit.is_pod = adviser::own_limit_of_raised_pod(cgroup.path()).has_value();
   unit.is_transient = ::access(("/run/systemd/transient" / name).c_str(), F_OK) == 0;
+  // runc uses the older name on cgroup v1, and a MemoryMax= would outrank all its later updates.
+  const char* const killing =
+      !limit_of(unit, "MemoryMax") && limit_of(unit, "MemoryLimit") ? "MemoryLimit" : "MemoryMax";
+  own.emplace(killing, own.at("MemoryMax"));
+  // Not "infinity", which systemd takes for unset.
+  Properties raised{{killing, std::to_string(cgroup.limit().value_or(INT64_MAX))}};
+  if (const std::optional<uint64_t> high = limit_of(unit, "MemoryHigh")) {
+    own["MemoryHigh"] = std::to_string(*high);  // It may have been set since the admission.
+  }
+  if (own.contains("MemoryHigh")) {
+    raised["MemoryHigh"] = "infinity";
+  }
   for (const auto& [property, value] : raised) {
     if (unit.own.emplace(property, own.at(property)).second) {
       unit.drop_ins_before[property] = read_file(drop_in_of(unit, property)).value_or("");
@@ -218,8 +235,9 @@ bool can_have_its_own_limit(const RaisedUnit& unit) {
   if (!cgroup || cgroup->is_empty()) {
     return cgroup || ::access(unit.cgroup.c_str(), F_OK) != 0;
   }
-  const bool fits =
-      unit.own.contains("MemoryMax") && cgroup->usage() <= to_number(unit.own.at("MemoryMax"));
+  const bool fits = std::ranges::any_of(unit.own, [&](const auto& limit) {
+    return limit.first != "MemoryHigh" && cgroup->usage() <= to_number(limit.second);
+  });
   if (cgroup->id() != unit.cgroup_id) {  // A later run, which may have grown into the raised limit.
     return fits;
   }
