@@ -486,3 +486,6 @@ The agent is now paused for that moment. The test demands the same refusal as be
 
 `containers_stay_paged` failed once in a whole run: it paused the donors again before three of the four areas had heard from them, so `swap off` rightly refused before the `swapoff` in which it was to be killed.
 The scene now waits until every page is within reach. It makes the same checks.
+
+That left a second race, which `swap_off_is_killed` and `late_pages_are_not_lost` share: `swap off` has about 3 s from the donors' pause until pages are marked as out of reach, and then rightly begins no `swapoff`.
+`await_swapoff` now keeps the mark away until the `swapoff` has begun, as it is away when the command comes first. With `swap off` delayed by 6 s, all three scenes failed before and pass now. Their checks are the same.

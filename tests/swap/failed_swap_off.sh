@@ -2,7 +2,6 @@
 # `swap off` does all or nothing. test_failed_swap_off.py runs these after adviser.sh.
 
 signal_hosts() { cat /var/tmp/cluster/host[1-9]/agent.pid | xargs kill "-$1"; }
-is_in_swapoff() { cat /proc/[0-9]*/stack 2>/dev/null | grep -q sys_swapoff; }
 areas() { awk 'NR > 1 { print $1 }' /proc/swaps; }
 
 is_paged_as_before() {
@@ -20,10 +19,10 @@ containers_stay_paged() {
   signal_hosts CONT
   is_paged_as_before
   say "it is killed"
-  await "[ ! -e /run/spillway-swap/unreachable ]" # Or it would refuse before any swapoff.
+  await "[ ! -e /run/spillway-swap/unreachable ]"
   signal_hosts STOP
   spillway swap off &
-  await is_in_swapoff
+  await_swapoff
   kill -KILL $!
   signal_hosts CONT
   is_paged_as_before

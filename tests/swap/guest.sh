@@ -39,6 +39,12 @@ await() {
   done
 }
 
+is_in_swapoff() { cat /proc/[0-9]*/stack 2>/dev/null | grep -q sys_swapoff; }
+
+# For a `swap off` that was started just after the donors were paused. It begins no swapoff while pages are
+# marked as out of reach, and a slow guest may mark them first, so the mark is kept away until it has begun.
+await_swapoff() { await "rm -f /run/spillway-swap/unreachable; is_in_swapoff"; }
+
 # start_checker NAME churn|hold KIND MIB WRAPPER...: its files are in /tmp/NAME.
 start_checker() {
   local folder="/tmp/$1" mode="$2" kind="$3" size="$4"

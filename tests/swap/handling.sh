@@ -2,7 +2,6 @@
 # What operators do to a swap in use. test_handling.py runs these after guest.sh.
 contained() { spillway run --memory 8M --report /tmp/report -- "$@"; }
 signal_donors() { cat /var/tmp/cluster/host[1-9]/agent.pid | xargs kill "-$1"; }
-is_in_swapoff() { cat /proc/[0-9]*/stack 2>/dev/null | grep -q sys_swapoff; }
 has_swap_off_processes() { cat /proc/[0-9]*/cmdline 2>/dev/null | tr '\0' ' ' | grep -q "spillway swap [o]ff"; }
 areas() { awk 'NR > 1 { print $1 }' /proc/swaps; }
 
@@ -36,7 +35,7 @@ swap_off_is_killed() {
   start_checker holder hold anonymous 10 contained
   signal_donors STOP
   spillway swap off &
-  await is_in_swapoff
+  await_swapoff
   kill -KILL $!
   signal_donors CONT
   await "! has_swap_off_processes"

@@ -2,14 +2,13 @@
 # Only a page with no good copy may fail. test_safe_pages.py runs these after server_faults.sh.
 
 resume_donors() { cat "$CLUSTER"/host[123]/agent.pid | xargs kill -CONT; }
-is_in_swapoff() { cat /proc/[0-9]*/stack 2>/dev/null | grep -q sys_swapoff; }
 some_bytes_are() { spillway status --json | grep -q -E "($1)_bytes.: [1-9]"; }
 
 # start_swap_off [--force]
 start_swap_off() {
   spillway swap off "$@" &
   command=$!
-  await is_in_swapoff
+  await_swapoff
 }
 
 # Bug 806, with a read deadline of 1 s. Donors count as silent after 3.
