@@ -6,7 +6,7 @@ Status: fixed. Found by: an independent check of the operator's tools.
 
 **Cause.** With no total, `raise_unit` sets `MemoryMax=infinity`. systemd obeys `MemoryLimit=` whenever none of the newer properties has a value, so it writes 24M.
 
-**Fix.** A unit with no total is given the largest number as its `MemoryMax=`.
+**Fix.** A unit with no total is given the largest number as its limit, [by the name that is in force](bug-1277-reload-undoes-an-update-on-v1.md).
 
 **Cost.** `systemctl show` prints that number in place of `infinity`.
 
