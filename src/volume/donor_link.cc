@@ -130,7 +130,7 @@ void DonorLink::note_disk_read(Duration took) {
 }
 
 void DonorLink::condemn() {
-  distrust(kRememberTrouble);
+  distrust();
   for (const auto& [slab, member] : members_) {
     member->damaged = true;
   }
