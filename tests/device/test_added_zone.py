@@ -1,0 +1,44 @@
+"""Pages spread to a zone that joins the cluster, even if nothing is being written."""
+
+import contextlib
+import tomllib
+
+import pytest
+
+from harness import MIB, wait_until
+from harness.checks import KnownFailure, assert_same, known_failure_if
+
+pytestmark = pytest.mark.idle
+
+
+@pytest.mark.parametrize("joins_late", [False, pytest.param(True, marks=pytest.mark.xfail(
+    raises=KnownFailure, reason="bug 1264: an idle volume never hears of a new zone"))])
+def test_they_outlive_the_own_zones_donors(start_cluster, start_device, joins_late):
+    cluster = start_cluster(hosts=4, lend="256M", slab="4M")
+    home, *neighbours, newcomer = cluster.hosts
+    for host in cluster:
+        host.configure(zone="b" if host is newcomer else "a")
+        host.restart()
+    config = home.config.read_text()
+    if joins_late:
+        peers = [tomllib.loads(host.config.read_text())["listen"] for host in neighbours]
+        home.configure(peers=None)
+        with home.config.open("a") as file:
+            print("peers = [", *(f'{{ address = "{peer}" }},' for peer in peers), "]", file=file)
+        home.command("reload")
+    device = start_device(home, 2 * MIB, "2")
+    data = device.fill()
+    wait_until(lambda: device.status()["leased_bytes"] == 8 * MIB, "nothing is leased ahead", seconds=30)
+    home.config.write_text(config)
+    home.command("reload")
+
+    def is_whole():
+        return device.status()["degraded_bytes"] == 0
+
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: newcomer.lent_bytes() > 0 and is_whole(), "the pages have spread", seconds=30)
+    assert is_whole()
+    known_failure_if(newcomer.lent_bytes() == 0)
+    for host in neighbours:
+        host.wipe()
+    assert_same(device.read(), data)
