@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kFirstVisitAfter = 8s;
 constexpr Duration kLongestTimeBetweenVisits = 5min;
 constexpr Duration kRememberFormerDonors = 7 * 24h;
+constexpr Duration kZoneSearchInterval = 2s;
+constexpr size_t kUnheardHostsAtOnce = 4;
 
 }  // namespace
 
@@ -58,6 +60,29 @@ void DonorLinks::revisit_former_donors() {
     }
   }
   context_.wake_by(next_visit_);
+}
+
+// One that has been heard is called too, since a host can be given another zone.
+void DonorLinks::look_for_other_zones() {
+  const Racks& racks = context_.racks;
+  if (!racks.lacks_other_zones() || context_.now() < next_zone_search_) {
+    return;
+  }
+  next_zone_search_ = context_.now() + kZoneSearchInterval;
+  const std::vector<Candidate>& list = *context_.options.candidates;
+  const size_t first = list.empty() ? 0 : context_.env.random.below(list.size());
+  size_t unheard = 0;
+  bool has_called_one_again = false;
+  for (size_t i = 0; i < list.size(); ++i) {
+    const Address& address = list[(first + i) % list.size()].address;
+    if (links_.contains(address) || racks.is_own(address)) {
+      continue;
+    }
+    if (racks.knows_zone_of(address) ? !std::exchange(has_called_one_again, true)
+                                     : unheard++ < kUnheardHostsAtOnce) {
+      open(address);
+    }
+  }
 }
 
 }  // namespace spillway

@@ -38,6 +38,8 @@ class DonorLinks {
   // A donor's disk may bring back slabs that were released, after a fault or from a backup. So each
   // former donor is called again, ever more seldom, and its welcome has them released anew.
   void revisit_former_donors();
+  // Only a welcome names a zone, and a volume that is not written to calls nobody for room.
+  void look_for_other_zones();
 
   // Asks each donor that holds slabs to answer, unless it has since `time`. True if none is left to
   // wait for, which one is not after `patience` of silence.
@@ -89,6 +91,7 @@ class DonorLinks {
   Context& context_;
   std::map<Address, std::shared_ptr<DonorLink>> links_;
   std::map<Address, FormerDonor> former_donors_;
+  Instant next_zone_search_{};
   Instant next_visit_ = Instant::max();
 };
 

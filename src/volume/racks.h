@@ -46,6 +46,11 @@ class Racks {
   // borrower's own counts only if enough hosts are `outside` it. A borrower or a donor that names
   // no zone is protected only by racks.
   bool share_a_zone(const Site& one, const Site& other, Protection shape, Outside outside) const;
+  // The borrower names its zone, and too few hosts are known outside it to survive its loss.
+  bool lacks_other_zones() const {
+    return !own_.zone.empty() && known_outside_ < options_.protection.data;
+  }
+  bool knows_zone_of(const Address& address) const { return zones_.contains(address); }
   // The candidates that are known to be in the borrower's rack. One may be its own host.
   const std::vector<Address>& neighbours() const { return neighbours_; }
 

@@ -33,6 +33,18 @@ bool can_stand_in(const DonorLink& donor, unsigned vacancy,
   });
 }
 
+// Whether to go there would take this member out of a rack or a zone that it shares.
+bool would_part(const Stripe& stripe, unsigned member, const Site& site) {
+  const DonorLink& holder = *stripe.member(member).link();
+  const MemberMask in_its_zone = stripe.members_where([&](const Member& one) {
+    return one.link() != nullptr &&
+           holder.shares_a_zone_with(*one.link(), stripe.shape(), Racks::Outside::kKnown);
+  });
+  return (site.rack != holder.site().rack &&
+          std::popcount(stripe.members_in(holder.site().rack)) > 1) ||
+         (site.zone != holder.site().zone && std::popcount(in_its_zone) > 1);
+}
+
 bool is_away(const Member& member) {
   return member.link() != nullptr && (member.is_gone() || member.reach() >= Reach::kSilent);
 }
@@ -62,7 +74,26 @@ std::optional<Vacancies> VacancySearch::for_repair() const {
       found = match(stripe, stripe.members_where(is_away), offers, max_bytes_);
     }
   });
-  return found ? found : find_one(cannot_serve_again);
+  found = found ? found : find_one(cannot_serve_again);
+  return found ? found : find_one_exposed();
+}
+
+// Each such step adds a rack or a zone to the stripe, and takes none away.
+std::optional<Vacancies> VacancySearch::find_one_exposed() const {
+  const std::vector<Offer*> offers = survey_.usable();
+  std::optional<Vacancies> found;
+  layout_.for_each_stripe([&](Stripe& stripe) {
+    if (found || offers.empty() || !stripe.exposed) {
+      return;
+    }
+    for (const unsigned i : SetBits(stripe.members_where(std::mem_fn(&Member::link)))) {
+      std::vector<Offer*> elsewhere = offers;
+      std::erase_if(elsewhere,
+                    [&](const Offer* one) { return !would_part(stripe, i, one->link->site()); });
+      found = found ? found : match(stripe, bit(i), elsewhere, max_bytes_);
+    }
+  });
+  return found;
 }
 
 std::optional<Vacancies> VacancySearch::for_drain() const {

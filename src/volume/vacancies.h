@@ -24,7 +24,8 @@ class VacancySearch {
                 uint64_t max_bytes)
       : context_(context), layout_(layout), survey_(survey), max_bytes_(max_bytes) {}
 
-  // Members that are gone, or whose donors are away. Or else one that is reclaimed or spoilt.
+  // Members that are gone, or whose donors are away. Or else one that is reclaimed or spoilt, or
+  // one of a stripe that depends on its rack or zone.
   std::optional<Vacancies> for_repair() const;
   // A member whose donor drains.
   std::optional<Vacancies> for_drain() const;
@@ -42,6 +43,7 @@ class VacancySearch {
  private:
   // One member for which `test` holds, and a donor that cannot simply unpark it.
   std::optional<Vacancies> find_one(bool (*test)(const Member&)) const;
+  std::optional<Vacancies> find_one_exposed() const;
   std::optional<Vacancies> match(Stripe& stripe, MemberMask members,
                                  const std::vector<Offer*>& offers, uint64_t max_bytes) const;
   MemberMask members_to_spread(const Stripe& stripe) const;

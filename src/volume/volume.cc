@@ -270,6 +270,9 @@ class StripedVolume final : public Volume {
       parts.layout.review();
       parts.layout.free_idle(ample_reserve(parts));
       parts.links.close_unused();
+      if (!parts.layout.empty()) {
+        parts.links.look_for_other_zones();
+      }
       next_housekeeping_ = now + kHousekeeping;
     }
 

@@ -5,13 +5,12 @@ import contextlib
 import pytest
 
 from harness import MIB, wait_until
-from harness.checks import KnownFailure, assert_same, known_failure_if
+from harness.checks import assert_same
 
 pytestmark = pytest.mark.idle
 
 
-@pytest.mark.parametrize("spare_slabs", [1, pytest.param(0, marks=pytest.mark.xfail(
-    raises=KnownFailure, reason="bug 1265: a second rack stalls a full pool"))])
+@pytest.mark.parametrize("spare_slabs", [1, 0])
 def test_pages_spread_to_the_second_rack(start_cluster, start_device, spare_slabs):
     cluster = start_cluster(hosts=4, racks=1, lend=0, slab="1M", disk_limit=0)
     home, *holders, newcomer = cluster.hosts
@@ -29,5 +28,4 @@ def test_pages_spread_to_the_second_rack(start_cluster, start_device, spare_slab
     with contextlib.suppress(TimeoutError):
         wait_until(is_whole, "the pages have spread", seconds=30)
     assert_same(device.read(), data)
-    known_failure_if(newcomer.lent_bytes() == 0 and device.status()["degraded_bytes"] == 8 * MIB)
     assert is_whole()

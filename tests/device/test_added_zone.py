@@ -6,13 +6,12 @@ import tomllib
 import pytest
 
 from harness import MIB, wait_until
-from harness.checks import KnownFailure, assert_same, known_failure_if
+from harness.checks import assert_same
 
 pytestmark = pytest.mark.idle
 
 
-@pytest.mark.parametrize("joins_late", [False, pytest.param(True, marks=pytest.mark.xfail(
-    raises=KnownFailure, reason="bug 1264: an idle volume never hears of a new zone"))])
+@pytest.mark.parametrize("joins_late", [False, True])
 def test_they_outlive_the_own_zones_donors(start_cluster, start_device, joins_late):
     cluster = start_cluster(hosts=4, lend="256M", slab="4M")
     home, *neighbours, newcomer = cluster.hosts
@@ -38,7 +37,23 @@ def test_they_outlive_the_own_zones_donors(start_cluster, start_device, joins_la
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: newcomer.lent_bytes() > 0 and is_whole(), "the pages have spread", seconds=30)
     assert is_whole()
-    known_failure_if(newcomer.lent_bytes() == 0)
+    assert newcomer.lent_bytes() > 0
+    for host in neighbours:
+        host.wipe()
+    assert_same(device.read(), data)
+
+
+def test_or_to_a_host_that_is_given_another_zone(start_cluster, start_device):
+    cluster = start_cluster(hosts=4, lend="256M", slab="4M", zone="a")
+    home, *neighbours, other = cluster.hosts
+    other.lend("0")
+    device = start_device(home, 2 * MIB, "2")
+    data = device.fill()
+    wait_until(lambda: device.status()["leased_bytes"] == 8 * MIB, "nothing is leased ahead", seconds=30)
+    other.configure(zone="b")
+    other.restart()
+    wait_until(lambda: other.lent_bytes() > 0 and device.status()["degraded_bytes"] == 0,
+               "the pages have spread", seconds=30)
     for host in neighbours:
         host.wipe()
     assert_same(device.read(), data)
