@@ -100,7 +100,8 @@ Status turn_areas_on_for_containers() {
   return turn_areas_on(settings);
 }
 
-Status recover_locked() {
+// `asking` is the socket of the agent that asks, which it may not have opened yet.
+Status recover_locked(const Path& asking = {}) {
   if (!folder::is_created()) {
     return {};
   }
@@ -109,7 +110,8 @@ Status recover_locked() {
   }
   TRY_ASSIGN(const Settings settings, folder::read_settings());
   TRY_ASSIGN(Devices devices, open_devices(settings));
-  const bool is_wanted = !settings.modelled || connect_local(settings.agent_socket, 0s);
+  const bool is_wanted = !settings.modelled || settings.agent_socket == asking ||
+                         connect_local(settings.agent_socket, 0s);
   if (auto kept = descriptors_for_a_new_server(devices); kept && is_wanted) {
     spdlog::warn("the swap of {} has no server; starting one", settings.host);
     return start_server(*std::move(kept));
@@ -164,7 +166,7 @@ Settings with_renewable_areas(Settings settings) {
 
 Status turn_on(const Settings& wanted) {
   TRY_ASSIGN(const Fd lock, folder::lock());
-  TRY(recover_locked());
+  TRY(recover_locked(wanted.agent_socket));
   TRY(folder::is_created() ? take_up(wanted) : Status());
   if (folder::is_created()) {
     return {};

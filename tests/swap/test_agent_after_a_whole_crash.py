@@ -1,16 +1,12 @@
-"""An agent that starts after the death of server, standby and agent takes up the swap that they have left."""
+"""Bug 1266. An agent that starts after the death of server, standby and agent takes up the swap that they have left."""
 
 import pytest
 
-from harness.checks import KnownFailure, known_failure_if
-
 from .guests import run_checks
 
-pytestmark = [pytest.mark.guest, pytest.mark.long]
+pytestmark = pytest.mark.guest
 
-CLEARED = 39
-
-SCENE = f"""
+SCENE = r"""
     for name in first second third; do
       start_checker $name hold anonymous 24 paged
     done
@@ -20,7 +16,7 @@ SCENE = f"""
       await_successor none
       starts=$(grep -c 'listens on' $log)
       restart_agent host0 spillway kill_server_and_standby
-      await "[ \\$(grep -c 'listens on' $log) -gt $starts ]"
+      await "[ \$(grep -c 'listens on' $log) -gt $starts ]"
       await_successor "$server"
       ! grep 'clearing the swap' $log || break
     done
@@ -35,18 +31,13 @@ SCENE = f"""
       await "[ -s /tmp/$name/status ]"
     done
     say "they ended with" $(cat /tmp/*/status)
-    if grep -q 'clearing the swap' $log; then
-      ! grep -v -x -e 0 -e $SIGBUS_STATUS /tmp/*/status || fail "that is no lost page"
-      exit {CLEARED}
-    fi
+    ! grep 'clearing the swap' $log || fail "the agent has cleared its own swap"
     ! grep -v -x 0 /tmp/*/status || fail "a program has failed"
 """
 
 
 @pytest.mark.timeout(660)
-@pytest.mark.xfail(raises=KnownFailure, strict=False, reason="bug 1266: a starting agent clears its own swap")
 def test_no_page_is_given_up_while_the_donors_are_silent():
     status = run_checks("server_faults.sh", SCENE, "7.x", ["ublk"], seconds=600,
                         cluster=["--hosts", "4", "--racks", "4", "--set", 'engine = "swap"'])
-    known_failure_if(status == CLEARED)
     assert status == 0
