@@ -15,5 +15,7 @@ That frees a slab for the repair in place. The lost members are first recorded a
 **What is left.** A donor that stays away has not said that its slabs are gone, so nothing is merged.
 To merge then too was tried, and lost pages in 18 of the 36 cases of `GivesUpNoCopyThatIsOnlyOutOfReach`: the donor was only paused, and the moved pages' one holder died. F1 forbids that.
 
+A volume cannot tell a dead donor from one that is paused or behind a firewall. So any merger that helps the first gives up a copy on the second.
+
 **Tests.** `Merger`, of whose cases 72 fail without the fix. `test_two_sparse_stripes_make_room_for_each_others_repair` fails without it too, and its case of a dead donor is expected to fail.
 The random runs then held for four minutes each.

@@ -24,4 +24,9 @@ To put them back at their old path would spoil an `ln -s` or a mount that follow
 And when the volume had ended, its 32 MiB stayed taken. An agent could tidy up beside its own directory, but not beside one that has been moved away, and ac820ce not at all.
 So each host would get a second folder in `/var/lib` that can leak up to `disk_limit`, to guard against deleting the only copy of pages. It was not built.
 
+**Tried: forbidding the deletion,** with `chattr +a` on the volume's folder, set by hand. Every page then outlived a kill at once. But `rm -rf` failed, as the second half of `mv` would, and [that way of moving](../docs/state-format.md) is documented.
+Nor could root remove the folder after the volume had ended, until the flag was lifted by hand, which ac820ce would never do. It also takes `CAP_LINUX_IMMUTABLE`, which a container lacks by default. It was not built.
+
+With a second name and a refused deletion both ruled out, only a process that keeps the files open is left. That one can be killed too.
+
 **Test.** `device/test_moved_disk.py` fails without the fix. Its case of a kill at once is expected to fail.

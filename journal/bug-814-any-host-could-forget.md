@@ -18,4 +18,6 @@ But with the donors made to count as other hosts, four tests of `forget` failed,
 **Why no fix keeps M11.** A host that has lost its records, or a machine that has replaced it, has nothing but the cluster's secret and the address. M11 says that donors obey it. A hostile host behind the same NAT has both, and sends the same bytes.
 To tell them apart takes a key for each host or operator, and so a new protocol and a new secret to hand out.
 
+No other attempt is left within protocol 5: whatever a donor decides from the secret, the address and the bytes, it decides for both callers.
+
 **Test.** `test_another_hosts_secret_deletes_nothing` fails without the fix. `test_nor_does_one_that_shares_the_volumes_address` is expected to fail. At first it could not have passed, since its caller was also obeyed as the donor's own host.
