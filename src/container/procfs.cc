@@ -220,6 +220,11 @@ bool is_wait_for_vfork_child(std::string_view channel) {
   return channel.starts_with("kernel_clone") || channel.starts_with("wait_for_vfork_done");
 }
 
+bool is_seen_forking(pid_t thread) {
+  const std::string stack = read_file(proc_path(thread, "stack")).value_or("");
+  return stack.find("] copy_process") != std::string::npos;
+}
+
 bool has_busy_thread(pid_t process) {
   return std::ranges::any_of(threads_of(process), [](pid_t thread) {
     const char state = thread_stat(thread).value_or(TaskStat{}).state;

@@ -101,6 +101,9 @@ std::optional<SleepingCall> read_sleeping_call(const Fd& file);
 std::string wait_channel(pid_t thread);
 // Such a thread sleeps until its child exits or calls exec, which may take for ever.
 bool is_wait_for_vfork_child(std::string_view channel);
+// Whether it is making a child or a thread. The kernel tells that only to CAP_SYS_ADMIN, and only
+// while the thread is not on a processor.
+bool is_seen_forking(pid_t thread);
 
 // Whether a thread is running, or is in a system call that no signal interrupts, other than a wait
 // for a child of vfork.

@@ -60,7 +60,8 @@ bool may_be_process(pid_t id) {
 // On a busy host no list of the processes is still complete by the time that it has been read. But
 // ids are given out in order, so following them catches up as soon as there is a lull of some
 // microseconds. The second list is there to leave the ids no time to come full circle.
-Status visit_sharers_on_host(const Cgroup& cgroup, const SharerVisitor& visit) {
+Status visit_sharers_on_host(const Cgroup& cgroup, const SharerVisitor& visit,
+                             const std::function<Status()>& midway) {
   TRY_ASSIGN(const pid_t end_of_ids, read_id("/proc/sys/kernel/pid_max"));
   pid_t reached = 0;
   std::set<pid_t> seen;
@@ -73,6 +74,7 @@ Status visit_sharers_on_host(const Cgroup& cgroup, const SharerVisitor& visit) {
     for (const pid_t process : processes) {
       TRY(seen.insert(process).second ? visit_process(cgroup, process, visit) : Status());
     }
+    TRY(lists == 0 ? midway() : Status());
   }
   for (const Instant deadline = monotonic_now() + kCatchUpPatience; monotonic_now() < deadline;) {
     TRY_ASSIGN(const pid_t newest, newest_id());

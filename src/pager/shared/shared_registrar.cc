@@ -1,5 +1,6 @@
 #include "pager/shared/shared_registrar.h"
 
+#include <fcntl.h>
 #include <glob.h>
 #include <linux/openat2.h>
 #include <spdlog/spdlog.h>
@@ -213,6 +214,28 @@ void SharedRegistrar::await_unheard_forks(
   }
 }
 
+// A parent may have unmapped what its child has been given. This stops nobody, so a process that
+// cannot be stopped is no obstacle.
+Status SharedRegistrar::await_forks_under_way() const {
+  const auto is_heard = [&](pid_t thread) {
+    const SpaceRegistry::Pointer space = spaces_.identify(thread);
+    return space && !space->process().may_have_unheard_fork;
+  };
+  std::vector<pid_t> forking;
+  for (const pid_t process : cgroup_.processes()) {
+    std::ranges::copy_if(threads_of(process), std::back_inserter(forking), is_seen_forking);
+  }
+  std::erase_if(forking, is_heard);
+  for (const Instant deadline = monotonic_now() + kRegistrationPatience; !forking.empty();) {
+    if (monotonic_now() > deadline) {
+      return Error{EBUSY, "a fork that may have copied it has not ended"};
+    }
+    std::this_thread::sleep_for(kShortestRetry);
+    std::erase_if(forking, std::not_fn(is_seen_forking));
+  }
+  return {};
+}
+
 Status SharedRegistrar::check_sharer(pid_t process, pid_t thread) const {
   const SpaceRegistry::Pointer space = spaces_.identify(thread);
   if (!space) {
@@ -251,11 +274,15 @@ void SharedRegistrar::leave_out_those_shared_with_strangers(std::set<uint64_t>& 
     return;
   }
   await_unheard_forks(is_in_question);
-  if (const Status searched = visit_sharers_on_host(cgroup_, visit); !searched) {
+  const auto midway = [&] {
+    return std::ranges::any_of(inodes, is_in_question) ? await_forks_under_way() : Status();
+  };
+  if (const Status searched = visit_sharers_on_host(cgroup_, visit, midway); !searched) {
+    const bool busy = searched.error().code == EBUSY;
     for (const uint64_t inode : std::set(inodes)) {
       if (is_in_question(inode)) {
         inodes.erase(inode);
-        note_failure(inode, Obstacle::kPagersOwn, searched.error());
+        note_failure(inode, busy ? Obstacle::kBusyProcess : Obstacle::kPagersOwn, searched.error());
       }
     }
   }

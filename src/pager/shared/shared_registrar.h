@@ -56,6 +56,7 @@ class SharedRegistrar {
   void publish_prospects();
   void note_failure(uint64_t inode, Obstacle obstacle, const Error& error);
   void await_unheard_forks(const std::function<bool(uint64_t inode)>& is_in_question) const;
+  Status await_forks_under_way() const;
   Status check_sharer(pid_t process, pid_t thread) const;
   void leave_out_those_shared_with_strangers(std::set<uint64_t>& inodes);
   bool register_in(PagedSpace& space, const MemoryView& view, const std::set<uint64_t>& inodes);
