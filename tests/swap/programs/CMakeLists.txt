@@ -40,3 +40,6 @@ target_link_libraries(allocated_files PRIVATE program_kit)
 
 add_executable(lock_file lock_file.cc)
 target_link_libraries(lock_file PRIVATE program_kit)
+
+add_executable(small_init small_init.cc)
+target_link_libraries(small_init PRIVATE program_kit)
