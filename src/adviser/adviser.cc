@@ -18,12 +18,16 @@ constexpr Duration kFenceInterval = 250ms;
 constexpr Duration kPodsInterval = 2s;
 
 bool swap_is_nearly_full() {
-  struct sysinfo host {};
-  ::sysinfo(&host);
-  return host.freeswap <= host.totalswap / 8;
+  return swap_left_before_shortage() == 0;
 }
 
 }  // namespace
+
+uint64_t swap_left_before_shortage() {
+  struct sysinfo host {};
+  ::sysinfo(&host);
+  return minus_or_zero(host.freeswap, host.totalswap / 8) * host.mem_unit;
+}
 
 Adviser::Adviser(EventLoop& loop, const Path& agent_socket, HostOptions options,
                  LoanListener on_loan)

@@ -16,6 +16,9 @@
 
 namespace spillway::adviser {
 
+// How many more bytes the host's swap can take before it is nearly full, and containers may wait.
+uint64_t swap_left_before_shortage();
+
 // Looks after a host's containers under the swap engine: see docs/adviser.md. The kernel moves the
 // pages. This only reads and writes cgroups' files, so it cannot change a byte of a program's
 // memory, and the containers run on without it.

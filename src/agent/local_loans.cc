@@ -58,7 +58,7 @@ uint64_t LocalLoans::disk_budget() const {
 }
 
 uint64_t LocalLoans::returnable() const {
-  return std::min(disk_budget() / late_divisor_, disk_room_);
+  return std::min({disk_budget() / late_divisor_, disk_room_, swap_room_});
 }
 
 // Even if donors take nothing in this time, the disk can still take all that is owed afterwards.
@@ -130,6 +130,9 @@ LocalLoanStats LocalLoans::stats() const {
 }
 
 void LocalLoans::review() {
+  if (settings_.limit != 0 && read_swap_room_) {
+    swap_room_ = read_swap_room_();
+  }
   for (auto& [id, account] : accounts_) {
     check_deadline(account);
   }

@@ -56,6 +56,8 @@ class LocalLoans {
   void note_donor(uint64_t unsaved_bytes, bool reclaiming);
   // Keeps the loans to what the disk has room for now. Call it as often.
   void check_disk_room();
+  // Where called loans leave by way of swap, they are kept to the room that this gives, too.
+  void bound_by_swap(std::function<uint64_t()> room) { read_swap_room_ = std::move(room); }
   // Takes back that much of what is in use, and lends no more than the rest until resume().
   void reclaim(uint64_t bytes, Returned done);
   void resume();
@@ -104,6 +106,8 @@ class LocalLoans {
   uint64_t allowed_ = 0;  // By the operator.
   uint64_t late_divisor_ = 1;
   uint64_t disk_room_ = UINT64_MAX;
+  std::function<uint64_t()> read_swap_room_;
+  uint64_t swap_room_ = UINT64_MAX;
   uint64_t donor_unsaved_ = 0;  // The most lately.
   bool donor_reclaiming_ = false;
   uint64_t affordable_ = 0;

@@ -22,6 +22,13 @@ SwapContainers::SwapContainers(EventLoop& loop, const AgentConfig& config, SwapH
            swap::folder::kOffPid, [&swap] { return swap.is_on(); }},
           std::bind_front(&SwapContainers::note_loan, this)) {
   swap_.keep_on_while([this] { return !list().empty(); });
+  if (config.terms.engine == EngineKind::kSwap) {
+    loans_.bound_by_swap([&swap] {
+      // Half, since containers go on filling it while their loans come back.
+      const uint64_t room = adviser::swap_left_before_shortage() / 2;
+      return swap.is_on() ? room : UINT64_MAX;  // To turn it off is no reason to call loans.
+    });
+  }
   if (config.terms.engine == EngineKind::kSwap && !config.swap.modelled &&
       !adviser::find_records(config.socket, adviser::load_released_record).empty()) {
     swap_.need_swap([](const Status&) {});

@@ -31,6 +31,17 @@ TEST_F(LocalLoansTest, NoMoreIsLentThanCanComeBackInTime) {
   EXPECT_EQ(granted_[0], 1400U);
 }
 
+TEST_F(LocalLoansTest, LoansShrinkAsSwapFills) {
+  uint64_t room = 600 * kMiB;
+  loans_.bound_by_swap([&room] { return room; });
+  loans_.set_affordable(8 * kGiB);
+  report(0, 4000, 0);
+  EXPECT_EQ(granted_[0], 600U);
+  room = 100 * kMiB;
+  report(0, 4000, 600);
+  EXPECT_EQ(granted_[0], 100U);
+}
+
 TEST_F(LocalLoansTest, TheHostsOwnDonorKeepsItsShareOfTheDisk) {
   loans_.set_affordable(8 * kGiB);
   loans_.note_donor(500 * kMiB, false);
