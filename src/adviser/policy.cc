@@ -196,10 +196,13 @@ Verdict Policy::judge(const Allowance& allowance, const Observation& seen, Durat
   } else if (seen.now - *past_total_since_ >= kPastTotalConfirmedAfter) {
     return Verdict::kPastTotal;
   }
+  // Few pages are evictable also while reclaim has them in hand, so the others must fill the limit.
+  const uint64_t margin = allowance.resident() - allowance.throttle_from();
   const bool nothing_can_leave =
       usage.writeback == 0 && seen.charges.resident > allowance.throttle_from() &&
       usage.unevictable > allowance.resident() / 2 &&
-      usage.evictable + usage.compressed < allowance.resident() - allowance.throttle_from();
+      usage.unevictable + margin + kKernelCountBatch * cpus_ > allowance.throttle_from() &&
+      usage.evictable + usage.compressed < margin;
   return stuck >= kStuckForGood && nothing_can_leave ? Verdict::kCannotBePaged : Verdict::kLive;
 }
 
