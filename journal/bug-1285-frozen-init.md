@@ -7,4 +7,7 @@ A minute later the signal is still pending, so an orderly stop must end in `SIGK
 
 **Cause.** `is_told_to_end` counts only signals that the first live thread has not blocked. Freezing interrupts `sigwait`, which blocks them again. By the source, the same holds for a signalfd, and for a thread that takes the others' signals.
 
+**A failed attempt.** A blocked signal thawed the container too, once for each process. The init took it within half a second, and was throttled at its next fault.
+Its children used up the 8 MiB meanwhile, and it was frozen again before it had acted, now with nothing pending. It did not end in two runs. More room, or a thaw for as long as the signal is pending, would bring back bug 1245.
+
 **Test.** `swap/test_frozen_init` is expected to fail.

@@ -11,7 +11,8 @@ constexpr Duration kBrakeCheckInterval = 100ms;
 
 bool is_told_to_end(pid_t process) {
   const pid_t thread = live_thread_of(process).value_or(process);
-  if (thread_stat(thread).value_or(TaskStat()).state == 'T') {
+  if (const char state = thread_stat(thread).value_or(TaskStat()).state;
+      state == 'T' || state == 't') {
     return is_pending_for(thread, SIGKILL);  // It would take no other.
   }
   return has_pending_signal(thread) &&
