@@ -143,7 +143,8 @@ Properties own_limits_of(const adviser::Record& record) {
   if (const auto high = record.original.find(adviser::kThrottleFile);
       high != record.original.end() && high->second != "max") {
     own["MemoryHigh"] = high->second;
-  } else if (adviser::total_limit(record) <= record.configured) {
+  } else if (adviser::total_limit(record) <= record.configured &&
+             !limit_of({.cgroup = record.cgroup}, "MemoryHigh")) {
     return {};
   }
   return own;
@@ -267,7 +268,9 @@ void tell_systemd_of_raised_limits(const std::vector<adviser::Record>& records) 
   }
   std::map<Path, Properties> own_limits;
   for (const adviser::Record& record : records) {
-    own_limits[record.cgroup] = own_limits_of(record);
+    if (adviser::is_system_unit(record.cgroup)) {
+      own_limits[record.cgroup] = own_limits_of(record);
+    }
     const Path pod = Path(record.cgroup).parent_path();
     if (const std::optional<uint64_t> limit = adviser::own_limit_of_raised_pod(pod)) {
       own_limits[pod] = {{"MemoryMax", std::to_string(*limit)}};
