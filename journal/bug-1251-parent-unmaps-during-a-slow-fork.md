@@ -10,7 +10,7 @@ It was seen only with a fork that was held up on purpose.
 **Fix.** Midway through that search, the pager reads the kernel's stack of each thread in the container. If one is in `copy_process`, and that fork may have sent no event, the memory stays resident until it has ended.
 The rest of the search then finds the child. No process is stopped for this, and none need have been attached to.
 
-**Cost.** One read of `/proc` for each of the container's threads, in each search. Not timed. A fork that never ends keeps all new shared memory resident, with a warning, as a sharer that cannot be stopped does.
+**Cost.** One read of `/proc` for each of the container's threads, in each search. Beside six shells that forked without pause, filling 96 MiB of shared memory under 48 took 1.8 to 2.6 s, against 1.9 to 2.1, in three runs of each. A fork that never ends keeps all new shared memory resident, with a warning, as a sharer that cannot be stopped does.
 
 **What is left.**
 

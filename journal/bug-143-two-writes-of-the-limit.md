@@ -17,8 +17,10 @@ pager's write is still lost, as is the order of one whose writer stalls for 50 m
 The file is the only place where the owner's value ever is. `FAN_MODIFY` comes after the write and does not carry the value, and fanotify has no permission event for a write to a cgroup's file. So a write that the pager's own has covered cannot be recovered.
 The pager must write, or the container would have its whole total resident.
 
-Two things would narrow it further. Holding every `open` of the file around the pager's write leaves out a writer that has it open already, and makes all readers wait if the pager is stopped just then.
-Lifting the total whenever a write may have been lost would let a container past a limit that its owner has set. Neither was built.
+**Tried, and not kept.** The pager held every other `open` of the file, with fanotify, from its last look until it had written. The expected failure below then passed. But a writer that had the file open already still lost its write, and its
+container was killed. And with the pager stopped at that moment, `cat` of the file hung. One run of each, on Linux 7.3. A lease would show such a writer, but the kernel grants none on a cgroup's file: `EINVAL`.
+
+Lifting the total whenever a write may have been lost would let a container past a limit that its owner has set. That was not built.
 
 **Test.** `test_the_later_of_two_quick_writes_is_the_total` in `tests/pager/test_written_limit.py`; it fails on 233727e. The container also lived through 15 s of each of the tester's two loads.
 `test_so_is_a_write_that_lands_just_before_the_pagers_own` is an expected failure that shows what is left.

@@ -14,4 +14,7 @@ is then simply made again: that is the spinning of [threads with a signal pendin
 
 The watchdog has no pages, and nobody has while the donors are silent. Poison would turn a failed pause into a call that has failed, and may have taken its bytes from a socket. No fix is left to try.
 
+**Tried, and not kept.** The watchdog resumed a stopped pager as soon as the container's freezer read `FREEZING`, on cgroup v1. `runc pause` then worked in 7 runs of 7, against 3 of 5 without. But with the pager held by a debugger it still failed in
+3 runs of 6, and it cannot help while donors are silent, which takes no operator. It would also end a pause of the pager that somebody had made on purpose, to spare a command that fails visibly and can be repeated.
+
 **Test.** `test_a_container_can_be_paused_while_a_call_waits_for_a_page` in `tests/pager/test_containers.py`, an expected failure.

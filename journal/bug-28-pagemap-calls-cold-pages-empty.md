@@ -16,9 +16,12 @@ can be held up, and stopping every process for every eviction would disturb its 
 
 No call both takes a private page away and leaves a marker in the same mapping. On Linux 7.3 a write-protected page's entry read 0 after `UFFDIO_MOVE`, and 0 after `MADV_DONTNEED`. So the moment exists, and could only be hidden by keeping
 readers out. They need only the mapping lock for reading, as the marking itself does. Nor can an open be held up: `/proc` has `FS_DISALLOW_NOTIFY_PERM`, and a seccomp filter sees no path. For a reader outside,
-no fix is left to try. For the process itself there is the stop for every eviction, which every program would pay for.
+no fix is left to try. For the process itself there is the stop for every eviction.
 
-**Tried, and not kept.** `mremap` can put another mapping, whose markers are there already, in the pages' place, under the lock that keeps readers out. A trial program with its own userfaultfd evicted every second run
+**That was tried, and not kept.** The scene of a process that reopens the file then passed, and that of a reader outside still failed. A job with 100 idle threads that filled new memory took 13.8 s for 10.3, in one run of each. And every program
+would be exposed, at each eviction, to what a stop can do to its calls: [bug 77](bug-77-rest-of-a-write-went-to-another-file.md) and [bug 297](bug-297-sigchld-fails-a-wait-at-a-stop.md).
+
+**Also tried, and not kept.** `mremap` can put another mapping, whose markers are there already, in the pages' place, under the lock that keeps readers out. A trial program with its own userfaultfd evicted every second run
 of 8 pages from 64 MiB, while another thread read `pagemap` without pause. Three runs of each, on Linux 7.3:
 
 | | entries seen empty | mappings added | `mremap` that grows the block |

@@ -6,6 +6,6 @@ Status: fixed. Found by: an independent tester, attacking [a new way to stop thr
 
 **Cause.** The pager makes such a mapping writable while it takes pages out, and stops the process so that nothing notices. A thread that was left asleep in its call counted as stopped, but the kernel copied for it when data came.
 
-**Fix.** That design was undone, at the cost of all that it had gained. The tester's idea for keeping it, untried: interrupt every call before unwritable pages leave.
+**Fix.** That design was undone, at the cost of all that it had gained. The tester's idea for keeping it, which was [later tried](bug-77-rest-of-a-write-went-to-another-file.md#the-attempt-that-was-undone): interrupt every call before unwritable pages leave.
 
 **Tests.** `no_waiting_call_writes_to_read_only_memory` in `test_stops.py` fails on 99e796d, and passes. In three runs of the tester's case, all of 43,000 calls failed as they should.

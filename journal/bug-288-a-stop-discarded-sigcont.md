@@ -6,6 +6,6 @@ Status: fixed. Found by: an independent tester, attacking [a new way to stop thr
 
 **Cause.** By reading: the stop's traps sent `SIGSTOP`, which discards every pending `SIGCONT`. The pager looked for one only before it set them, and only in the process's queue.
 
-**Fix.** That design was undone, at the cost of all that it had gained. The tester's ideas for keeping it, untried: another signal for threads that do not block it, or no traps in a process that catches or blocks `SIGCONT`.
+**Fix.** That design was undone, at the cost of all that it had gained. The tester's ideas for keeping it, of which one was [later tried](bug-77-rest-of-a-write-went-to-another-file.md#the-attempt-that-was-undone): another signal for threads that do not block it, or no traps in a process that catches or blocks `SIGCONT`.
 
 **Tests.** `a_threads_pending_sigcont_outlasts_stops` in `test_stops.py` fails on 99e796d, and passes. In three runs of each of the tester's cases, none was lost of 14,555 and of 315.

@@ -28,7 +28,16 @@ A tester also saw `write` and `MSG_WAITALL` come back short in programs with chi
 - One thread is traced alone, while its call is completed, its discard checked, or its `vfork` has yet to return. Keeping all traced for that long would pass every signal through the pager, and keep debuggers out.
 
 For the `vfork`, having the others wait up to 10 ms was tried. It gave no `EINTR` in four runs, but a program that called `popen` amid stops did half as much, so it was taken out.
-Letting all go at once, by the tracer's exit, would end the case of several parents. It was not tried, as every next stop would then have to wait for that exit.
+
+Two more were tried, and not kept. One run of each scene, on Linux 7.3:
+
+| | `children_end_during_stops` | `ignored_signals_come_as_many_threads_are_stopped` |
+|---|---|---|
+| Letting all threads go at once, by the tracer's exit | fails | fails |
+| Tracing all before any is interrupted, however many there are | fails | passes |
+
+Neither touches the second cause, which is the one that ordinary programs meet. The first has every next stop wait for that exit. The second has the throttle stop nobody until it has looked at every thread. That failed no call in
+six runs of bursts beside 100 or 500 threads, but it would trade an `EINTR` for a wider [race at the limit](bug-49-paused-pager-fails-calls.md).
 
 **Cost.** The first thread is interrupted up to about half a millisecond later, by the [cost of a look](bug-77-rest-of-a-write-went-to-another-file.md). A stop ends with one more read of `/proc` for each thread, up to 128. Neither was measured.
 

@@ -51,6 +51,9 @@ The pager cuts such a call short with a poisoned page, and `MADV_POPULATE_READ` 
 and is expected to fail. Giving each child its helper at birth would end it. But the kernel decides whether to trace a child before the fork's event is sent, so every parent would have to be traced all the time.
 
 Tried, and not kept: making a `process_vm_readv` again that has come back short. The test then passed 3 times of 3. But a second copy between ranges that overlap would give wrong bytes in place of a short count,
-and it mends one call among all that copy. Left to try is completing each such call, as `read` is.
+and it mends one call among all that copy.
+
+Also tried, and not kept: completing that call, as `read` is, with the vectors for its rest written below the thread's stack. The test passed 3 times of 3. But that too mends one rare call, for a new write to the program's memory,
+and does nothing for a pager that gets no processor, which is what ordinary programs meet.
 
 **Runs.** The case of the stopped pager held in 10 runs of 10, on three crowded cores.

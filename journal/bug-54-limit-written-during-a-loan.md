@@ -26,6 +26,9 @@ A writer that has kept the file open since before the loan is not held.
 That is, for those. The kernel takes a lower limit only if the pages have left, and only the pager can send them; a signal does not end a debugger's hold, and a frozen pager is its freezer's to thaw. So the write can only wait, fail or kill.
 And fanotify can hold an `open` or a read of a cgroup's file, but not a write. No fix is left to try.
 
+**Tried, and not kept,** for the file that is open already. On Linux 7.3, `memory.max` takes neither a lease (`EINVAL`) nor a mark of `FAN_PRE_ACCESS` (`EOPNOTSUPP`). So the pager searched the host's descriptors before each raise, and took no
+loan while one had the file open to write. It found that writer. But the container then got no loan at all, in the 30 s that the test waits, and each search held up the thread that throttles it: for 25 ms with 1,200 descriptors on the host, and 62 ms with 3,300.
+
 **Tests.** In `tests/pager/test_written_limit.py`, `test_a_limit_can_be_written_during_a_loan` fails on b583d3d; its variants with one of the two paused, and
 `test_a_dead_watchdog_holds_nobody[paused pager]`, fail on 233727e. The one with a debugger and the one with a file that is open already are expected to fail. Under qemu: `test_a_limit_can_be_rewritten_during_a_loan`.
 

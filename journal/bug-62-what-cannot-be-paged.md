@@ -26,5 +26,14 @@ The hazards `children_are_to_start_a_pid_namespace` and `children_are_to_join_a_
 | Guards, `SHM_REMAP`, `remap_file_pages` | Under `run` they could be referred, and the range brought in first. That would be a second way for the layout to change, for calls whose users cope with the error. |
 | A userfaultfd of its own | None. A mapping can have only one. |
 
+**Tried for memfds and tmpfs.** They could be paged if each use of the file could be held up until its pages are back. A trial program marked such a file with fanotify, on Linux 7.3, and another process used it:
+
+| | `read`, `sendfile` | `pwrite` | `mmap`, then a load |
+|---|---|---|---|
+| A memfd, or a tmpfs file that was open before the mark | not held | not held | not held |
+| A tmpfs file that was opened after it | held | not held | not held |
+
+The mark that is made for this, `FAN_PRE_ACCESS`, gave `EOPNOTSUPP` on both. So a page that is out would read as zeros, which is worse than a kill with a message. It was not put into the pager.
+
 Four more kinds of process that could not be entered now can: see bugs [152](bug-152-own-rlimit-hung.md), [153](bug-153-valgrind-was-not-paged.md), [164](bug-164-syscall-user-dispatch.md) and
 [212](bug-212-filter-without-ioctl.md). `tests/pager/test_unpaged.py` shows each part that is left, and is expected to fail.

@@ -58,10 +58,12 @@ A stop beside 100 threads in `read` took 20 ms for 9, in single runs.
 | [292](bug-292-run-dropped-sigcont.md) | It stayed stopped after a `SIGCONT` to `run` |
 | [289](bug-289-debugger-could-not-attach.md) | A debugger could seldom attach |
 
-**Why it was undone.** The first is a wrong byte, and the second comes to ordinary programs, whereas this bug takes one that reuses a descriptor in use. The tester thought all five mendable, and each file has the idea. None of those was tried.
-That design with those mends is the one that remains. `test_stops.py` holds what it must not break.
+**Why it was undone.** The first is a wrong byte, and the second comes to ordinary programs, whereas this bug takes one that reuses a descriptor in use. The tester thought all five mendable, and each file has the idea.
 
-It was weighed once more, and not built. It would put a breakpoint and a `SIGSTOP` into every stop of every program, and the mend for bug 288 would leave out those that catch `SIGCONT`. Its gain for
+**Tried again with those mends,** on the commit before d37760e: no watch of the first thread, no traps in a process that catches or blocks `SIGCONT`, every call interrupted before unwritable pages leave, and every `SIGCONT` passed on.
+In one run of each, this bug's two scenes passed, with those of bugs 287, 288, 289 and 291, and 15 hazards of stops. But with `SIGCONT` blocked, as in any thread that blocks all signals, the two scenes went to the wrong file in 6 runs of 6.
+
+So it narrows the bug and does not end it. Its 1,100 lines were not carried over to today's tracer, as they would put a breakpoint and a `SIGSTOP` into every stop of every program. Its gain for
 [bug 151](bug-151-stop-failed-ring-requests.md) has since been had without it.
 
 ## Failing visibly: tried, and not kept
@@ -86,4 +88,13 @@ That is, for what even that design left, with what the kernel offers a tracer.
 - Both freezers end a call as a signal does, and the watchdog has nothing else.
 - Once the call has ended, nothing tells which file it had. Never going on with it would give a short count or `EINTR` to every program with threads, to guard the few that reuse a descriptor in use.
 
-For those, a BPF program could still read the named file's reference count before and after the interruption. That would turn the wrong file into a short count, not into the right one.
+**Tried for those, and not kept.** A trial program read the named file's reference count with BPF, before and after it interrupted a writer. If that did not fall, it took the file for another. Under qemu on Linux 7.3:
+
+| the writer's pipe | taken for another |
+|---|---|
+| replaced by a full one | 20 of 20 |
+| the same, and full | 2 of 200 |
+| the same, and being read | 1 of 199 |
+| the same, being read, and written by a second process too | 14 of 198 |
+
+So it finds the wrong file, but would give short counts to programs that reuse no descriptor. Nor would it lead to the right file.

@@ -39,7 +39,8 @@ userfaultfd had nothing to read afterwards, and the blocks' entries in `pagemap`
 its own after the second, so no pager that goes by these can be right in both. It could call A lost in both, but a kill inside `munmap` is by far the likelier, and is handled rightly now.
 
 Keeping the memory resident while it has a sharer does not help: `CLONE_VM` raises no event, so the sharer can be gone before one page is back. Referring `mremap` to the pager would let the call of any program
-[fail with `EINTR`](bug-43-priority-inheriting-mutex-aborted.md). All that is left to try is to instrument the kernel, as with a kprobe on `mremap_userfaultfd_complete()`, which a locked-down host forbids.
+[fail with `EINTR`](bug-43-priority-inheriting-mutex-aborted.md). Only an instrumented kernel tells more. Under qemu on Linux 7.3, a kprobe on `mremap_userfaultfd_complete()` recorded the killed sharer's move in that scene, with both addresses and the length.
+It was not put into the pager. It would probe every move on the host, through a function and arguments that no kernel promises to keep, and the bug would stay on each host that is locked down or [refuses tracing programs](bug-444-dead-pages-beside-a-busy-survivor.md).
 
 For the sharer that comes and goes unseen, two ways remain, and each would harm likelier programs than it helps. Under `run`, a `clone` with `CLONE_VM` alone could be referred to the pager; but a signal's handler, as for
 an earlier sharer's `SIGCHLD`, would then fail it with `EINTR`, and `clone3` shows a filter no flags. Or every unknown marker could count as a lost page; but then any marker that the pager had failed to clear would be a `SIGBUS`, in a program with no sharer at all.
@@ -56,11 +57,11 @@ But a signal ends the wait for the pager's answer. A program with no sharer and 
 | as it is | 0, 0, 0 |
 | referred | 98, 93, 112 |
 
-Linux never fails that call so. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` was not tried: it covers only the time after the pager has read the call. And `attach` and the hook refer no such calls, so they would keep the bug.
+Linux never fails that call so. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` covers only the time after the call has been read: with it, a trial program still got 16, 9 and 38 such errors for 200 signals. And `attach` and the hook refer no such calls, so they would keep the bug.
 
 **Counting every unknown marker as a lost page.** The unseen sharer's zeros became `SIGBUS`, with a message. It does nothing for the move onto cold pages, where every marker is a known one, and it has the price above.
 
-No other attempt is left.
+But for that probe, on the hosts that allow one, no other attempt is left.
 
 **Cost.** A read of `pagemap` for each run of pages that is filled in, a scan of the page table for each fork, and an ioctl for each run of cold pages that is discarded. With a sharer, also a scan for each
 change to cold pages. Not timed.
