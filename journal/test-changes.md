@@ -489,3 +489,6 @@ The scene now waits until every page is within reach. It makes the same checks.
 
 That left a second race, which `swap_off_is_killed` and `late_pages_are_not_lost` share: `swap off` has about 3 s from the donors' pause until pages are marked as out of reach, and then rightly begins no `swapoff`.
 `await_swapoff` now keeps the mark away until the `swapoff` has begun, as it is away when the command comes first. With `swap off` delayed by 6 s, all three scenes failed before and pass now. Their checks are the same.
+
+The scene of bug 1140 fills 1.5 MiB of shared memory, not 6. The pager could take that for a burst and attach before the fork, which the scene's own userfaultfd then held for good.
+That was seen in a like scene, once in about eight runs. The checks are the same, and ac820ce still fails them.

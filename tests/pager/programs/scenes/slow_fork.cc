@@ -33,7 +33,9 @@ HAZARD(shared_memory_has_a_child_that_was_being_forked_as_paging_began) {
     uffd_msg event;
     SYS(syscall(SYS_read, turnstile, &event, sizeof event));
   });
-  Pages shared = Pages::map(limit_pages() / 8, kAnonymousShared);
+  // Little, or the pager may take its filling for a burst and attach before the fork. It cannot
+  // follow one that a second userfaultfd holds.
+  Pages shared = Pages::map(limit_pages() / 32, kAnonymousShared);
   shared.write_all();
   const Pipe pressed;
   const bool unmaps = getenv("UNMAP") != nullptr;
