@@ -68,7 +68,8 @@ def unparking(rig):
             strike(host)
             rig.settle()
             rig.saw("F22", "what stays parked", host.status()["parked_bytes"], "==", 0)
-    rig.saw("F22", "pages that crossed the network for it", disk.figures()["pages_moved"], "==", 0)
+    for figure in "pages_moved", "pages_repaired":
+        rig.saw("F22", f"{figure} over the network for it", disk.figures()[figure], "==", 0)
     if rig.whole():
         donors[0].restart(empty_disk=True)  # What came back to the other must be good.
 
