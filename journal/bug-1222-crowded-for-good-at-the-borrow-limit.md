@@ -18,7 +18,7 @@ A search that the limit has cut short no longer counts as a lack of racks.
 That also works while page-outs wait at the limit, which had kept the search from its turn. The stripes count as degraded for as long as a rack that they lack has room, even if its slabs are too large for the limit.
 With a pause after each member, 4+2 took over 30 s in `Crowded`, so the next search now begins as soon as one is done.
 
-**Its cost.** A stripe takes no writes while its member is copied. Room moves from the returning rack to the crowded ones. With slabs too large for the limit, `degraded_bytes` stays above zero until that is raised.
+**Its cost.** A stripe takes no writes while its member is copied. Room moves from the returning rack to the crowded ones, where [page-outs may be unable to use it](bug-1300-spreading-takes-the-room-for-page-outs.md). With slabs too large for the limit, `degraded_bytes` stays above zero until that is raised.
 
 **What is left.** If the rack returns full, or with smaller slabs, the pages stay crowded. `makeshift_bytes`, its alert and the log say so, but `degraded_bytes` is zero.
 A smaller slab cannot hold a member's rows. To count those stripes as degraded all the same [was tried](bug-1203-crowded-copies-count-as-whole.md); it would stall a change of `slab` that goes rack by rack.
