@@ -29,7 +29,7 @@ def test_they_spread_or_count_as_degraded(start_cluster, start_device, slab):
     def is_truthful():
         status = device.status()
         crowded = status["makeshift_bytes"] - status["disk_bytes"]  # A late write may have gone to disk.
-        return status["degraded_bytes"] >= crowded
+        return crowded <= status["degraded_bytes"] <= status["makeshift_bytes"]
 
     with contextlib.suppress(TimeoutError):
         wait_until(is_truthful, "it has found that rack", seconds=20)
