@@ -7,6 +7,7 @@ A failed update to 24 MiB leaves that lower limit in force.
 
 **Cause.** runc writes `memory.memsw.limit_in_bytes` too, and the kernel refuses a value under what is resident and in swap together.
 
-**No fix is known,** and none has been tried. The kernel's rule can be met only by bringing the container down to 40 MiB in all. runc refuses a file that is not the cgroup's own.
+**A failed attempt.** The kernel's rule can be met only by bringing the container down to 40 MiB in all, so the write must not reach it. With another file mounted over that one, the update succeeded.
+But the kernel's own stop then stayed where it was, so an update to 400 MiB was refused with `EINVAL`. The mount also outlived the container.
 
 **Test.** `swap/test_update_without_swap`, an expected failure.

@@ -9,6 +9,9 @@ Status: partly fixed. Found by: an independent check of the operator's tools.
 
 **Fix.** That of [bug 1181](bug-1181-namesake-unit-gets-a-limit.md) spares the system's unit.
 
-**What is left,** and not tried. The user's systemd still hears nothing. To give the limit back, root would have to rewrite drop-ins in a folder that the user owns, and that the service sees read-only.
+**What is left.** The user's systemd still hears nothing.
+
+**A failed attempt.** `swap off` ran `systemctl --user set-property` as that user, and the unit outlived the reload. But with that systemd stopped by a signal, which its user may send, `swap off` had not ended after 130 s.
+Nor was the limit given back: for that, root would have to rewrite drop-ins in a folder that the user owns, and that the service sees read-only.
 
 **Test.** `tests/package/test_users_unit.py`, whose second case is expected to fail.

@@ -7,4 +7,7 @@ Its `fallocate` of 400 MiB in a tmpfs, under a limit of 256, fails with `ENOMEM`
 
 **Cause.** The kernel shows no stack of a running thread, so `kernel_stack_of` moves to that thread's processor. The cpuset forbids that, and an unknown stack counts as no call.
 
+**An attempt, not kept.** A running thread whose stack cannot be had counted as a caller. The call then succeeded, and two jobs that filled shared memory in other ways kept to their limits.
+But only the times of its files would then keep any busy job on such a host from 256 MiB more than its limit, and the change came too late for an independent check.
+
 **Test.** `swap/test_fallocate_beside_a_cpuset` is expected to fail.

@@ -7,4 +7,6 @@ The same happens just after another change of its limit. A second later the writ
 
 **Cause.** `SameLimitWatch::is_written` drops a write that comes within 100 ms of its making, or of any change of the limit, since it might be the late event of that change.
 
+**A failed attempt.** With those 100 ms taken out, the test still failed. By the source, the write is also dropped until the next look has settled the record's two imposed limits.
+
 **Test.** `swap/test_total_lowered_twice` is expected to fail.

@@ -18,7 +18,10 @@ Version 1's rule was not taken over. It keeps a sixteenth of the swap free, so a
 So [the guard](bug-836-lowering-the-limit-kills.md) makes a waiting container immune to the OOM killer during such a write. That needs `CAP_SYS_RESOURCE`, and leaves a report in the kernel's log.
 
 **What is left.** While no agent runs, nobody freezes. Sixteen processes took twice their limit within a minute. The kernel has only the throttle and `memory.max`, and with that
-at the limit [the job is killed](no-page-can-leave.md#cgroup-v2). To have the guard freeze it was not tried.
+at the limit [the job is killed](no-page-can-leave.md#cgroup-v2).
+
+**A failed attempt at that.** The guard froze a container that was over its throttle by 8 MiB and by more than the free swap, and thawed it when it no longer was. That held the sixteen processes.
+But the next agent replaces the guard, and took its freeze for the owner's pause. The job was still frozen 40 s after swap had room again. To mend that, the two would have to share the record and the brake, also while the agent is only paused.
 
 **Tests.** `waiting_container_keeps_to_its_limit`, `limit_can_be_written_while_it_waits` and `owners_pause_outlasts_the_wait` in `tests/swap/held_limits.sh`.
 `waiting_container_keeps_to_its_limit_without_an_agent` in `swap/test_known_gaps` is an expected failure.

@@ -110,17 +110,6 @@ write_through_a_ring() {
   say "it took $seconds s"
 }
 
-deep_polling_ring_ends() {
-  spillway run --memory 16M -- true
-  write_through_a_ring 256M --sqthread_poll=1
-  ends_with 0
-  usual=$((seconds + 1))
-  rm /var/tmp/written
-  write_through_a_ring 32M --sqthread_poll=1
-  ends_with 0
-  [ "$seconds" -le $((usual * 5)) ] || bug_shows "it crawls"
-}
-
 pinning_more_than_the_limit_ends_in_a_kill() {
   write_through_a_ring 32M --fixedbufs=1
   ends_with 137

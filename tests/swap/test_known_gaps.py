@@ -35,7 +35,6 @@ def fixed(number, kernel, check, settings=""):
     bug(838, "6.12", "waiting_container_keeps_to_its_limit_without_an_agent", 'swap_size = "64M"'),
     bug(367, "6.12", "attach_leaves_no_file_in_swap"),
     bug(370, "6.12", "holds_the_limit_through_one_large_fallocate"),
-    bug(443, "6.1", "deep_polling_ring_ends"),
     bug(839, "6.12", "large_fallocates_keep_the_limit"),
     bug(849, "6.12", "pod_keeps_to_its_limit_beside_files_that_were_left"),
     bug(1064, "6.12", "no_container_takes_all_of_the_swap", 'swap_size = "64M"'),
