@@ -110,12 +110,17 @@ uint64_t total_of_inner(const Path& inner) {
   return std::min(limit + swap_limit, Cgroup::kUnlimited);
 }
 
-// What its children could not have put into swap must also fit its memory.max together.
+uint64_t bytes_past_total(const Path& inner) {
+  const uint64_t total = total_of_inner(inner);
+  return total == Cgroup::kUnlimited ? 0 : bytes_past(inner, total);
+}
+
+// What its children could not have put into swap must also fit its memory.max together. But one
+// that is past a total of its own would have been stopped there, and answers for that alone.
 uint64_t read_excess(const Path& inner) {
   if (has_record(inner)) {
     return 0;
   }
-  const uint64_t total = total_of_inner(inner);
   const uint64_t limit = read_limit(inner / "memory.max");
   uint64_t unswappable = 0;
   if (limit < Cgroup::kUnlimited) {
@@ -125,8 +130,12 @@ uint64_t read_excess(const Path& inner) {
       }
     }
   }
-  return std::max(minus_or_zero(unswappable, limit),
-                  total == Cgroup::kUnlimited ? 0 : bytes_past(inner, total));
+  if (unswappable > limit) {
+    (void)for_each_cgroup(inner, [&](const Path& each) {
+      unswappable = bytes_past_total(each) == 0 ? unswappable : 0;
+    });
+  }
+  return std::max(minus_or_zero(unswappable, limit), bytes_past_total(inner));
 }
 
 // How far it is past its own limits. A reading is not taken in one step.
@@ -242,10 +251,8 @@ bool InnerOomKiller::relieve(const Cgroup& container) {
 
 void InnerOomKiller::examine(const Path& path, const Excuses& earlier) {
   const auto found = earlier.find(id_of(path));
-  const uint64_t excuse = found != earlier.end() && !fits(path) ? found->second : 0;
-  if (excuse != 0) {
-    excused_.insert(*found);
-  }
+  const uint64_t excuse =
+      found != earlier.end() && !fits(path) ? excused_.insert(*found).first->second : 0;
   if (choice_.valid() || excess_of(path) <= excuse) {
     return;
   }
@@ -278,7 +285,8 @@ void InnerOomKiller::kill(const Cgroup& container, Choice choice) {
   });
   std::vector<ino_t> holders;
   for_each_cgroup_of(chosen, container, [&](const Cgroup& each) { holders.push_back(each.id()); });
-  if (excess_of(inner.folder()) <= excused_[inner.id()]) {
+  const auto found = excused_.find(inner.id());
+  if (excess_of(inner.folder()) <= (found == excused_.end() ? 0 : found->second)) {
     return;
   }
   const uint64_t excuse = minus_or_zero(bytes_of(inner), std::max(total_, choice.mapped_bytes));
@@ -288,7 +296,7 @@ void InnerOomKiller::kill(const Cgroup& container, Choice choice) {
   victim_ = *std::move(victim);
   std::ranges::for_each(group, [](pid_t process) { ::kill(process, SIGKILL); });
   for (const ino_t id : holders) {
-    excused_[id] = std::max(excused_[id], excuse);
+    excused_.emplace(id, excuse);  // Never raised, or a writer that restarts could go on for ever.
   }
   std::error_code gone;
   spdlog::warn("killed process {}, since {} has passed its own limits, of {} together", chosen,
