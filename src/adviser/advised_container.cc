@@ -447,6 +447,10 @@ Status AdvisedContainer::apply_settings() {
     if (present == settings_.end() || present->second == wanted) {
       continue;
     }
+    if (file == kWriteback) {  // Its owner's ban may be newer than the record, and is given back.
+      record_.original[file] = present->second;
+      save_record(*cgroup_, record_);
+    }
     if (file == kThrottleFile && cgroup_->usage() + kLoweringStep > throttle) {
       if (!lowering_.valid()) {
         lowering_ = reclaimers_.lower_limit(cgroup_, file, throttle);

@@ -80,7 +80,7 @@ Settings settings_for(int cgroup_version, const SwapTerms& terms) {
            limit(resident < Cgroup::kUnlimited ? terms.allowance.throttle_from() : resident)},
           {kSwapMax, holds_share ? limit(share) : swap_max_for(terms.allowance.total)},
           {"memory.swap.high", limit(terms.swap_quota)},
-          {"memory.zswap.writeback", "1"},
+          {kWriteback, "1"},
           {"memory.zswap.max", limit(terms.compressed_tier ? tier_room(resident) : 0)}};
 }
 

@@ -9,6 +9,7 @@ namespace spillway::adviser {
 
 constexpr const char* kThrottleFile = "memory.high";
 constexpr const char* kSwappiness = "memory.swappiness";
+constexpr const char* kWriteback = "memory.zswap.writeback";
 constexpr const char* kSwapMax = "memory.swap.max";
 
 // The last word of the first line, which suits memory.oom_control too. Empty if there is no file.
