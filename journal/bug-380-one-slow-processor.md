@@ -70,6 +70,20 @@ A donor's heap that never calls `mmap` or `brk` did not help (3 runs each way).
 
 Then all 14 such guests ran at once on five cores, and all ended well. One took 251 s by the machine's clock, and so was an expected failure.
 
+## Priorities
+
+The server has real-time priority and its donors have none, so on one processor it can starve those that it waits for. Both ways to even that out were tried,
+on 6.12 at 32 ns, with a memfd as the victim and one run each:
+
+| | the fill takes, s | log lines of late donors | pages gone after, s |
+|---|---|---|---|
+| as it is | 443 | 8 | 36 |
+| donors at the server's priority | 261 | 0 | 33 |
+| the server at ordinary priority | The scene gave up waiting for it, after about 190 | | |
+
+Neither keeps the 30 s, so neither was kept. Real-time donors would also let other hosts' paging take the processors from a host's own programs,
+and only a real-time server may allocate below the kernel's lowest watermark.
+
 **The bug stays open** for a processor that is too slow for server and donors together. At 8 ns the timed tests excuse only the last row below. A long test at 32 ns excuses all four, and goes on to check every byte, that the pages do leave, and the kernel's log:
 
 | excused | only if |

@@ -11,7 +11,20 @@ Status: open. Found by: a whole run of `.ci/run` on a busy machine.
 | ac820ce | 0.4 to 0.9 | 2.2 |
 | with the later fixes | 0.4 to 2.0 | 2.7 |
 
-With four quiet cores, the later code's longest wait was 0.8 s. No fix was tried. A [fixed speed](bug-380-one-slow-processor.md) would have qemu run all four processors in one thread.
+With four quiet cores, the later code's longest wait was 0.8 s. A [fixed speed](bug-380-one-slow-processor.md) would have qemu run all four processors in one thread.
+
+**Where the time goes.** On Linux 6.1 and NBD, with four emulated processors on two cores, the areas served again 0.35 to 0.55 s after a takeover began. Yet programs waited for up to 4.1 s,
+and for 2.6 s with no kill at all. Their stacks showed that nearly all long waits were in `wbt_wait`: the program was reclaiming, and queued for each page that it wrote.
+Since [bug 363](bug-363-merged-reads.md)'s fix each page is a request, and takes a turn of its own in the kernel's throttling of writes.
+
+**Tried,** in that guest, with eight kills and one run each:
+
+| | the longest wait, s | why not |
+|---|---|---|
+| as it is | 2.8 | |
+| requests are merged | 1.2 | The kernel has one switch for reads and writes, so a lost page would fail its neighbours again. |
+| no throttling of writes | 1.2 | Writes that wait for room would hold every tag, and [no read would pass them](transports.md#what-each-precaution-is-for). |
+| one reclaiming thread for each container, not four | 3.1 | No better. |
 
 **Tests.** The five guests of `test_server_faults.py` that time a stall are expected to fail if it takes 2 to 6 s, or the guest over 240 s. They go on to make every other check.
 A stall is excused only in proportion to how much slower than on a quiet machine the guest filled its memory, before the first kill.
