@@ -114,7 +114,7 @@ Status NbdDevice::add_to_kernel() const {
     while (::access(sysfs_folder_of(nbd_node(number)).c_str(), F_OK) == 0) {
       ++number;
     }
-    return connect_nbd(number, backend_, record_.size, sockets.kernels);
+    return connect_nbd(number, backend_, sockets.kernels);
   }));
   Status usable = check_new_nbd_device(number);
   if (!usable) {
@@ -150,6 +150,8 @@ Status NbdDevice::start() {
   TRY(set_up_queue(nbd_node(number), {{"max_sectors_kb", kMaxNbdTransferBytes / kKiB},
                                       {"io_timeout", kNbdTimeoutMilliseconds},
                                       kNoMerging}));
+  // Only now, since udev reads it at once. The first socket would have kept that read for 30 s.
+  TRY(resize_nbd(number, backend_, record_.size));
   return record_.note_started();
 }
 

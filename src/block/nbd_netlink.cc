@@ -55,9 +55,9 @@ void add_backend_and_socket(nl_msg* message, const std::string& backend, const F
 }  // namespace
 
 // With NBD_ATTR_TIMEOUT, the kernel would cut off a live server that keeps a request waiting.
-Status connect_nbd(uint32_t number, const std::string& backend, uint64_t size, const Fd& socket) {
+Status connect_nbd(uint32_t number, const std::string& backend, const Fd& socket) {
   return command_nbd(NBD_CMD_CONNECT, "connect", number, [&](nl_msg* message) {
-    nla_put_u64(message, NBD_ATTR_SIZE_BYTES, size);
+    nla_put_u64(message, NBD_ATTR_SIZE_BYTES, 0);
     nla_put_u64(message, NBD_ATTR_BLOCK_SIZE_BYTES, kPageSize);
     nla_put_u64(message, NBD_ATTR_SERVER_FLAGS, NBD_FLAG_HAS_FLAGS | NBD_FLAG_SEND_TRIM);
     nla_put_u64(message, NBD_ATTR_CLIENT_FLAGS, NBD_CFLAG_DESTROY_ON_DISCONNECT);
@@ -69,6 +69,13 @@ Status connect_nbd(uint32_t number, const std::string& backend, uint64_t size, c
 Status reconnect_nbd(uint32_t number, const std::string& backend, const Fd& socket) {
   return command_nbd(NBD_CMD_RECONFIGURE, "reconnect", number,
                      [&](nl_msg* message) { add_backend_and_socket(message, backend, socket); });
+}
+
+Status resize_nbd(uint32_t number, const std::string& backend, uint64_t size) {
+  return command_nbd(NBD_CMD_RECONFIGURE, "resize", number, [&](nl_msg* message) {
+    nla_put_string(message, NBD_ATTR_BACKEND_IDENTIFIER, backend.c_str());
+    nla_put_u64(message, NBD_ATTR_SIZE_BYTES, size);
+  });
 }
 
 Status disconnect_nbd(uint32_t number) {
