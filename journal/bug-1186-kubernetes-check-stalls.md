@@ -1,12 +1,18 @@
-# Bug 1186: `make test-kubernetes` fails at its programs that burst and fork
+# Bug 1186: on crowded cores, `make test-kubernetes` fails at its programs that burst and fork
 
 Status: open. Found by: `make test-kubernetes`, in two runs of two. Both shared four cores with other guests.
 
-**How it shows.** In `programs_that_burst_and_fork_finish`, the pod has not ended after some minutes, and the API server stops answering in time.
+**How it shows.** In `programs_that_burst_and_fork_finish`, the pod has not ended after five minutes, and the API server stops answering in time.
 
-**Cause.** Not established. The guest had 2.6 GiB available, its three donors had used up their offers, and pages went on leaving at 2 to 3 MiB a second.
-Its load was 35 on four emulated processors, of which the swap server's real-time threads took about one and a half. That suggests [bug 380](../docs/known-issues.md)'s slow processors, and no deadlock.
+**Cause.** The emulated processors are too slow, as in [bug 380](bug-380-one-slow-processor.md). The two pods page some 2.7 GiB, at about 7 MiB a second, on four processors
+that also run three donors and the control plane. Nothing is stuck: with 0.1.0, pages moved in each of the samples, which were some 20 s apart. The check gives each pod 300 s.
 
-**Not tried.** A run on idle cores, or of 0.1.0.
+| one run each, with four cores for the guest | both pods take, s | |
+|---|---|---|
+| with the later fixes | 405 | The whole of `make test-kubernetes` passed, in 2,160 s. |
+| 0.1.0 with `engine = "swap"`, and no other paged pod | about 400 | 149 s and 240 s, and their starts. Other work shared the cores at times. |
 
-**Test.** That check, which CI does not run.
+So the fixes since 0.1.0 are not shown to matter, and cores that are a quarter slower make the check fail. No fix was tried beyond those for bugs 380 and [932](bug-932-slow-takeover.md).
+
+**Test.** That check, which CI does not run. A pod that is late is reported as an expected failure, but only if over 1 MiB a second was paged and the processors were busy for two thirds of the time.
+It must still end well, within 900 s.
