@@ -5,7 +5,7 @@ Status: open. Found by: `make test-kubernetes`, in two runs of two. Both shared 
 **How it shows.** In `programs_that_burst_and_fork_finish`, the pod has not ended after five minutes, and the API server stops answering in time.
 
 **Cause.** The emulated processors are too slow, as in [bug 380](bug-380-one-slow-processor.md). The two pods page some 2.7 GiB, at about 7 MiB a second, on four processors
-that also run three donors and the control plane. Nothing is stuck: with 0.1.0, pages moved in each of the samples, which were some 20 s apart. The check gives each pod 300 s.
+that also run three donors and the control plane. Nothing is stuck: with 0.1.0, once paging had begun, pages moved in each of the samples, which were some 20 s apart. The check gives each pod 300 s.
 
 | one run each, with four cores for the guest | both pods take, s | |
 |---|---|---|
