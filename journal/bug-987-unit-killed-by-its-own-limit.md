@@ -8,4 +8,6 @@ Status: fixed. Found by: an independent check of the fix of bug 964, which cause
 
 **Fix.** Such a run gets its own limit only once it fits that, or has ended. A limit that its owner has deleted meanwhile stays deleted.
 
+**Cost.** Until then it is paged with its old total as its limit. The known issues have that with [bug 1210](bug-1210-reload-kills-an-edited-unit.md).
+
 **Test.** `a_unit_gets_its_own_limits_back` in `tests/swap/failed_swap_off.sh`, and `tests/package/test_removed_limit.py`.
