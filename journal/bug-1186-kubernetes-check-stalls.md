@@ -14,5 +14,4 @@ that also run three donors and the control plane. Nothing is stuck: with 0.1.0, 
 
 So the fixes since 0.1.0 are not shown to matter, and cores that are a quarter slower make the check fail. No fix was tried beyond those for bugs 380 and [932](bug-932-slow-takeover.md).
 
-**Test.** That check, which CI does not run. A pod that is late is reported as an expected failure, but only if over 1 MiB a second was paged and the processors were busy for two thirds of the time.
-It must still end well, within 900 s.
+**Test.** That check, which CI does not run. It has no expected failure: one was written, which gave a busy node 900 s, and was taken out again when a second reader found it weaker.

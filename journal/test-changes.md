@@ -492,3 +492,21 @@ That left a second race, which `swap_off_is_killed` and `late_pages_are_not_lost
 
 The scene of bug 1140 fills 1.5 MiB of shared memory, not 6. The pager could take that for a burst and attach before the fork, which the scene's own userfaultfd then held for good.
 That was seen in a like scene, once in about eight runs. The checks are the same, and ac820ce still fails them.
+
+## Since 9f54327b
+
+By a second reader, who wrote none of the changes but the upper bound in the second row. Other readers had found the two mends before those as strict.
+
+| test | change | verdict |
+|---|---|---|
+| `programs_that_burst_and_fork_finish` (Kubernetes) | A late pod was to be an expected failure of bug 1186, for up to 900 s in place of 300 | **Weaker,** so the change was undone. |
+| `test_crowded_beside_other_slabs` | Degraded bytes need only reach the makeshift bytes that are not on disk | **Was weaker:** copies that had spread but stayed degraded passed. The upper bound is back. Now looser only by the bytes on disk. |
+| `one_read_into_huge_pages` (bug 1247) | One reader of 300 MiB, five times, and a bound of 24 MiB, for six of 90 and 40 | Stricter in its bound, but another workload: it no longer has readers side by side. Still an expected failure. Read, not run. |
+| `deep_polling_ring_ends` (bug 443) | Replaced by `test_polling_ring_rereads` | Another measure: what is read anew, not time. It is surer, and verifies the data. But a crawl without rereads now passes if it ends in 500 s. Still an expected failure. Read, not run. |
+| `slow_fork.cc` | 1.5 MiB of shared memory, not 6 | As strict, though a change of workload. In a guest, ac820ce read zeros (1 of 1), and so did 9f54327b with `UNMAP` (2 of 2). It avoids, and does not mend, the hang of a fork that a second userfaultfd holds. |
+| `await_swapoff`, in three scenes | Removes the mark `unreachable` until the `swapoff` has begun | As strict: no check or wait has changed. It does tamper with the server's state, and may remove a mark just after the `swapoff` has begun. The refusal is still checked by the first half of `containers_stay_paged`. |
+| The stand-in for `systemctl` in `failed_swap_off.sh` | Answers `show` for `FragmentPath`, not `cat` | As strict. As before, the file holds the limits that were recorded, so the scene cannot tell whether it was read. |
+| `signals` in `swap_engine.py` | Also runs a program that pages | Every check is kept. The signals still go to commands that are too small to page, so this shows nothing new about them. |
+| `unparking` in `kept_slabs.py` | Counts repairs too | Stricter. |
+| `test_slow_fork.py`, `test_spreading_at_the_borrow_limit`, `test_loan_past_swap_size` | Expected failures must now pass; new cases | Stricter. What is left of bugs 1251 and 1244 has new expected failures, each for its own symptom. |
+| `test_safe_pages.py`, unit tests, `.ci/run`, `scripts/run-tests` | Additions only | Stricter. |

@@ -24,8 +24,6 @@ ENGINE_SETTING = "" if SWAPS else f'engine = "{ENGINE}"\n'
 ENABLED = {"spillway.enable": "true"}
 KILLED = 128 + signal.SIGKILL
 EVICTION_THRESHOLD = 100 * MIB  # The kubelet's default.
-LEAST_PAGES_A_SECOND = 256
-known_failures = []
 lasting = []  # Puppets with pages out, which must survive all that follows.
 
 
@@ -187,35 +185,11 @@ def each_container_has_its_own_settings():
     lasting.append(puppet)
 
 
-def await_slow_end(pod):
-    """Bug 1186: a pod may be late only while pages move, and the processors have next to no rest."""
-    def counts():
-        paging = re.findall(r"(?m)^pswp(?:in|out) (\d+)", Path("/proc/vmstat").read_text())
-        uptime, idle = map(float, Path("/proc/uptime").read_text().split())
-        return sum(map(int, paging)), uptime * os.cpu_count(), idle
-
-    def has_ended():
-        answer = api(f"/api/v1/namespaces/default/pods/{pod.name}")
-        return answer and answer["status"]["phase"] in ("Succeeded", "Failed")
-
-    for rounds_left in reversed(range(3)):
-        before = counts()
-        try:
-            eventually(f"{pod.name} has ended", has_ended)
-            return pod.await_state("terminated")
-        except AssertionError:
-            pages, elapsed, idle = (now - then for now, then in zip(counts(), before))
-            is_only_slow = pages > LEAST_PAGES_A_SECOND * cluster.PATIENCE_SECONDS and idle < elapsed / 3
-            if not (is_only_slow and rounds_left):
-                raise
-            known_failures.append(f"bug 1186: {pod.name} took over {cluster.PATIENCE_SECONDS} s")
-
-
 def programs_that_burst_and_fork_finish():
     """These pass the limit as soon as they start, and their pod's cgroup has that same limit."""
     for hazard in ("one_large_populate", "fork_and_both_write"):
         pod = Pod(hazard.replace("_", "-"), ENABLED, [container(command=["/bin/hazards", hazard, "256"])])
-        assert await_slow_end(pod)["exitCode"] == 0, sh(f"kubectl logs {pod.name}")
+        assert pod.await_state("terminated")["exitCode"] == 0, sh(f"kubectl logs {pod.name}")
 
 
 def a_mistake_is_in_the_pods_status():
@@ -380,9 +354,7 @@ def main():
     except Exception:
         explain_failure()
         sys.exit(1)
-    for failure in known_failures:
-        print(f"Failed as expected, for {failure}.")
-    print(f"All {'else ' if known_failures else ''}passed in {time.monotonic() - start:.0f} s.")
+    print(f"All passed in {time.monotonic() - start:.0f} s.")
 
 
 main()
