@@ -7,7 +7,7 @@ Unpaged, the kernel kills `dd` when the file has 39 MiB, and the server lives. P
 
 **Cause.** The adviser looks twice a second, so the file passes the limit by whatever is written meanwhile. It stays when its writer dies. The cgroup is then still past its limits, and the adviser goes on to its other processes.
 
-**Fix.** At a kill the adviser notes how far memory that no process maps has taken the cgroup past its limits. Until the cgroup fits again, that much is let pass. The others then have the victim's room, as under the kernel.
+**Fix.** At the first kill the adviser notes how far memory that no process maps has taken the cgroup past its limits. Until the cgroup fits again, that much is let pass. The others then have the victim's room, as under the kernel.
 
 **Cost.** The file stays larger than the kernel would have let it become. The note ends with the agent, so the next agent kills in a cgroup that is still past its limits.
 

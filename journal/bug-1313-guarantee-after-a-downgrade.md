@@ -6,4 +6,6 @@ Status: open. Found by: an independent check of the fixes to the adviser. It cam
 
 **Cause.** The older agent does not know the attribute `trusted.spillway.min`.
 
+The fix stays, since such a container could not be paged at all before.
+
 **Test.** None: it needs an older build.
