@@ -11,7 +11,8 @@ that also run three donors and the control plane. Nothing is stuck: with 0.1.0, 
 |---|---|---|
 | with the later fixes | 405 | The whole of `make test-kubernetes` passed, in 2,160 s. |
 | 0.1.0 with `engine = "swap"`, and no other paged pod | about 400 | 149 s and 240 s, and their starts. Other work shared the cores at times. |
+| with the later fixes, likewise | 238 | 74 s and 148 s, and their starts. As many pages moved, and the cores were shared at times too. |
 
-So the fixes since 0.1.0 are not shown to matter, and cores that are a quarter slower make the check fail. No fix was tried beyond those for bugs 380 and [932](bug-932-slow-takeover.md).
+So the fixes since 0.1.0 are not shown to slow it, and a pod that takes 240 s has little to spare on crowded cores. No fix was tried beyond those for bugs 380 and [932](bug-932-slow-takeover.md).
 
 **Test.** That check, which CI does not run. It has no expected failure: one was written, which gave a busy node 900 s, and was taken out again when a second reader found it weaker.
