@@ -176,7 +176,7 @@ bool Stripe::has_all_spares_in_one_rack() const {
 }
 
 Grade Stripe::grade_with(const Newcomers& newcomers) const {
-  if (grade_ != Grade::kCrowded) {
+  if (grade_ < Grade::kCrowded) {
     return grade_;
   }
   const auto donor = [&](unsigned i) -> const DonorLink& {
@@ -187,8 +187,9 @@ Grade Stripe::grade_with(const Newcomers& newcomers) const {
     for (unsigned other = 0; other < i; ++other) {
       in_its_zone +=
           donor(i).shares_a_zone_with(donor(other), shape_, Racks::Outside::kPossible) ? 1 : 0;
-      if (donor(i).site().rack == donor(other).site().rack || in_its_zone >= shape_.spare) {
-        return grade_;
+      if (donor(i).site().rack == donor(other).site().rack ||
+          (grade_ == Grade::kCrowded && in_its_zone >= shape_.spare)) {
+        return Grade::kCrowded;
       }
     }
   }

@@ -20,17 +20,26 @@ std::vector<const DonorLink*> holders_of(const Stripe& stripe) {
   return holders;
 }
 
+// In the former holder's rack and zone, or in ones that then have at most `most_together` members.
 bool can_stand_in(const DonorLink& donor, unsigned vacancy,
-                  const std::vector<const DonorLink*>& holders, Protection shape) {
+                  const std::vector<const DonorLink*>& holders, Protection shape,
+                  unsigned most_together = 1) {
   const Site& site = donor.site();
   const Site& former = holders[vacancy]->site();
-  return std::ranges::all_of(holders, [&](const DonorLink* const& other) {
-    return other == nullptr || &other == &holders[vacancy] ||
-           (site.host != other->site().host &&
-            (site.rack == former.rack || site.rack != other->site().rack) &&
-            (site.zone == former.zone ||
-             !donor.shares_a_zone_with(*other, shape, Racks::Outside::kKnown)));
-  });
+  unsigned in_its_rack = 1;
+  unsigned in_its_zone = 1;
+  for (unsigned i = 0; i < holders.size(); ++i) {
+    if (holders[i] == nullptr || i == vacancy) {
+      continue;
+    }
+    if (site.host == holders[i]->site().host) {
+      return false;
+    }
+    in_its_rack += site.rack == holders[i]->site().rack ? 1 : 0;
+    in_its_zone += donor.shares_a_zone_with(*holders[i], shape, Racks::Outside::kKnown) ? 1 : 0;
+  }
+  return (site.rack == former.rack || in_its_rack <= most_together) &&
+         (site.zone == former.zone || in_its_zone <= most_together);
 }
 
 // Whether to go there would take this member out of a rack or a zone that it shares.
@@ -71,7 +80,7 @@ std::optional<Vacancies> VacancySearch::for_repair() const {
   std::optional<Vacancies> found;
   layout_.for_each_stripe([&](Stripe& stripe) {
     if (!found && !offers.empty()) {
-      found = match(stripe, stripe.members_where(is_away), offers, max_bytes_);
+      found = match(stripe, stripe.members_where(is_away), offers, max_bytes_, Crowding::kIfNeeded);
     }
   });
   found = found ? found : find_one(cannot_serve_again);
@@ -113,7 +122,7 @@ std::optional<Vacancies> VacancySearch::find_one(bool (*test)(const Member&)) co
       });
       const MemberMask trusted = stripe.members_where(std::not_fn(&Member::damaged)) & ~bit(i);
       if (!found && own != nullptr && stripe.is_enough(trusted)) {
-        found = match(stripe, bit(i), others, max_bytes_);
+        found = match(stripe, bit(i), others, max_bytes_, Crowding::kIfNeeded);
       }
     }
   });
@@ -226,8 +235,8 @@ MemberMask VacancySearch::copies_on_full_donors(const Stripe& stripe) const {
 }
 
 std::optional<Vacancies> VacancySearch::match(Stripe& stripe, MemberMask members,
-                                              const std::vector<Offer*>& offers,
-                                              uint64_t max_bytes) const {
+                                              const std::vector<Offer*>& offers, uint64_t max_bytes,
+                                              Crowding crowding) const {
   const MemberMask others = low_bits(stripe.shape().width()) & ~members;
   const MemberMask answering =
       stripe.members_where([](const Member& one) { return !one.is_gone() && one.can_ask(); });
@@ -238,14 +247,16 @@ std::optional<Vacancies> VacancySearch::match(Stripe& stripe, MemberMask members
   }
   Vacancies found{&stripe, members};
   std::vector<const DonorLink*> holders = holders_of(stripe);
+  const unsigned most_together = crowding == Crowding::kIfNeeded ? stripe.shape().spare : 1;
   for (const unsigned i : SetBits(found.members)) {
     auto fitting = offers | std::views::filter([&](const Offer* one) {
                      return is_large_enough(*one, stripe) &&
                             one->load.slab_size <= std::max(max_bytes, stripe.member(i).size()) &&
-                            can_stand_in(*one->link, i, holders, stripe.shape());
+                            can_stand_in(*one->link, i, holders, stripe.shape(), most_together);
                    });
-    const auto offer =
-        std::ranges::min_element(fitting, {}, [](const Offer* one) { return one->load.slab_size; });
+    const auto offer = std::ranges::min_element(fitting, {}, [&](const Offer* one) {
+      return std::pair(!can_stand_in(*one->link, i, holders, stripe.shape()), one->load.slab_size);
+    });
     if (offer == fitting.end()) {
       return std::nullopt;
     }

@@ -9,7 +9,7 @@
 namespace spillway {
 
 // Some members of one stripe, and a donor to take the place of each. They are sought when the pool
-// has no room for a whole stripe, and leave this one spread no worse than it was.
+// has no room for a whole stripe, and leave this one able to lose any rack that it could before.
 struct Vacancies {
   Stripe* stripe;
   MemberMask members;
@@ -41,11 +41,15 @@ class VacancySearch {
   Layout::Merger for_merging() const;
 
  private:
+  // Whether members may come to share a rack or a zone, as far as the stripe could lose that.
+  enum class Crowding : uint8_t { kNone, kIfNeeded };
+
   // One member for which `test` holds, and a donor that cannot simply unpark it.
   std::optional<Vacancies> find_one(bool (*test)(const Member&)) const;
   std::optional<Vacancies> find_one_exposed() const;
   std::optional<Vacancies> match(Stripe& stripe, MemberMask members,
-                                 const std::vector<Offer*>& offers, uint64_t max_bytes) const;
+                                 const std::vector<Offer*>& offers, uint64_t max_bytes,
+                                 Crowding crowding = Crowding::kNone) const;
   MemberMask members_to_spread(const Stripe& stripe) const;
   std::vector<Offer*> offers_to_spread(const Stripe& stripe, unsigned member) const;
   bool is_large_enough(const Offer& offer, const Stripe& stripe) const;
