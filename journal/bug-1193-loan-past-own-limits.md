@@ -1,6 +1,6 @@
 # Bug 1193: a job is lent more than it may page out, so its loan never comes back
 
-Status: fixed. Found by: an independent check of programs and containers.
+Status: partly fixed. Found by: an independent check of programs and containers.
 
 **How it showed.** A job with `--borrow-limit 8M --disk-limit 8M` uses 69 MiB of a loan. `reclaim` fails, 47 MiB stay overdue for good, and the job is frozen.
 
@@ -10,4 +10,6 @@ Status: fixed. Found by: an independent check of programs and containers.
 
 **Cost.** It waits at that size even while the host could lend more.
 
-**Test.** `swap/test_loan_past_own_limits`.
+**What is left.** In 4 runs of 11, some of them on 9f54327b, a few MiB stayed out while the job waited for swap. No fix was tried for that.
+
+**Test.** `swap/test_loan_past_own_limits`, an expected failure that excuses less than 10 MB.

@@ -10,6 +10,6 @@ opened that socket. If the command gets there first, it calls `turn_off_locked(S
 
 **Fix.** `swap on` says which agent asks, and a swap of that agent is wanted whether or not it answers yet. The agent asks for `swap recover` of its own swap only once it listens.
 
-**Cost.** None.
+**Cost.** A modelled cluster that is wiped and made anew in the same folder takes up the old swap, so a job that survived waits for donors that are gone. `spillway swap off --force` ends that.
 
 **Test.** `swap/test_agent_after_a_whole_crash`. It is a race, so the test makes up to six tries.

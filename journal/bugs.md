@@ -122,6 +122,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1150](bug-1150-two-stripes-held-each-others-room.md) | partly fixed | Two degraded stripes held the room for each other's repair |
 | [1151](bug-1151-spare-slab-on-a-frozen-disk.md) | open | A revived volume's reads wait for a frozen disk |
 | [1186](bug-1186-kubernetes-check-stalls.md) | open | `make test-kubernetes` fails at its programs that burst and fork |
+| [1193](bug-1193-loan-past-own-limits.md) | partly fixed | A job is lent more than it may page out, so its loan never comes back |
 | [1197](bug-1197-limit-raised-under-a-busy-loan.md) | open | On cgroup v1, raising the limit of a busy job that uses a loan can take minutes |
 | [1198](bug-1198-update-without-swap.md) | open | On cgroup v1, an update that allows no swap fails for a paged container |
 | [1201](bug-1201-a-stranded-scan-stops-other-jobs.md) | partly fixed | One job's reads of unreachable pages stop every job's paging |
@@ -129,10 +130,27 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1210](bug-1210-reload-kills-an-edited-unit.md) | partly fixed | After a stop, a reload of systemd kills a unit whose limit is in a drop-in |
 | [1214](bug-1214-stop-limits-a-namesake.md) | partly fixed | For a user's unit, `swap off` tells the wrong systemd |
 | [1222](bug-1222-crowded-for-good-at-the-borrow-limit.md) | partly fixed | At the borrow limit, copies that share a rack never spread again |
-| [1244](bug-1244-loan-past-swap-size.md) | open | A loan that is larger than the free swap cannot be called |
+| [1244](bug-1244-loan-past-swap-size.md) | partly fixed | A loan that is larger than the free swap cannot be called |
 | [1247](bug-1247-one-read-into-huge-pages.md) | open | On cgroup v2, large reads into huge pages take a job far past its limit |
-| [1251](bug-1251-parent-unmaps-during-a-slow-fork.md) | open | Under the pager, a child reads zeros in shared memory that its parent unmapped during the fork |
-| [1253](bug-1253-repair-stays-past-the-borrow-limit.md) | open | A repair onto larger slabs stays past the borrow limit |
+| [1251](bug-1251-parent-unmaps-during-a-slow-fork.md) | partly fixed | Under the pager, a child reads zeros in shared memory that its parent unmapped during the fork |
+| [1253](bug-1253-repair-stays-past-the-borrow-limit.md) | partly fixed | A repair onto larger slabs stays past the borrow limit |
+| [1260](bug-1260-replaced-donor-has-another-name.md) | open | A donor that is replaced under another name is never used |
+| [1261](bug-1261-holder-returns-with-another-slab-size.md) | partly fixed | A holder that returns with another slab size is not repaired |
+| [1276](bug-1276-killed-before-swap-is-on-again.md) | open | After `swap off`, the next container that `attach_under` finds is killed before swap is on |
+| [1280](bug-1280-inner-guarantee.md) | partly fixed | A container hangs for good if a cgroup in it has a `memory.min` |
+| [1282](bug-1282-inner-file-runaway.md) | partly fixed | A runaway that writes a tmpfs file gets its neighbours killed too |
+| [1283](bug-1283-fallocate-beside-a-cpuset.md) | open | A large `fallocate` fails if the agent is kept to other processors |
+| [1285](bug-1285-frozen-init.md) | open | A frozen container never takes a `SIGTERM` that its init waits for |
+| [1286](bug-1286-ban-on-writeback.md) | partly fixed | A container with `memory.zswap.writeback = 0` waits for good |
+| [1287](bug-1287-total-lowered-twice.md) | open | A total of exactly the resident size is ignored just after a start or a change |
+| [1290](bug-1290-crawls-past-its-own-limits.md) | open | A job past its own two limits crawls, and is not said to wait |
+| [1300](bug-1300-spreading-takes-the-room-for-page-outs.md) | open | Spreading takes the only room that page-outs could use |
+| [1313](bug-1313-guarantee-after-a-downgrade.md) | open | An inner `memory.min` is lost in a downgrade |
+| [1314](bug-1314-inner-cousins.md) | open | Services two levels beneath a shared limit get their whole container killed |
+| [1315](bug-1315-inner-ban-on-writeback.md) | open | A container waits for good if a cgroup in it has `memory.zswap.writeback = 0` |
+| [1330](bug-1330-a-guest-stands-still.md) | open | A Linux 7.3 guest stands still amid faults |
+| [1331](bug-1331-a-stalling-donor-slows-reads.md) | open | On a busy host, a donor that stalls slows reads more than promised |
+| [1332](bug-1332-reads-leave-the-rack.md) | open | Under the swap engine, more reads can leave the rack than promised |
 
 ## Fixed
 
@@ -574,10 +592,10 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1183](bug-1183-doctor-ignores-zones.md) | `doctor` ignored zones |
 | [1184](bug-1184-attach-forgets-sigterm.md) | `attach` answered `SIGTERM` with "try again" |
 | [1185](bug-1185-left-file-cannot-be-locked.md) | A file that an ended job has left in `/dev/shm` cannot be locked |
+| [1187](bug-1187-the-package-did-not-build.md) | The package did not build |
 | [1190](bug-1190-refilled-holes.md) | The agent refilled a punched hole with zeros |
 | [1191](bug-1191-files-held-open.md) | The agent kept a job's file open |
 | [1192](bug-1192-failed-fallocate-stays.md) | A `fallocate` that failed was not undone |
-| [1193](bug-1193-loan-past-own-limits.md) | A job is lent more than it may page out, so its loan never comes back |
 | [1194](bug-1194-frozen-without-an-agent.md) | A job that was frozen for its loan waits for the next agent |
 | [1195](bug-1195-undrained-tier.md) | A job is killed for its compressed pages |
 | [1196](bug-1196-unseen-fallocate.md) | A locked file hides a large `fallocate` from the adviser |
@@ -600,3 +618,26 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1246](bug-1246-killed-for-memory-that-is-not-locked.md) | A job with huge pages is killed for locked memory that it does not have |
 | [1250](bug-1250-spreading-stays-past-the-borrow-limit.md) | Copies that spread onto larger slabs stay past the borrow limit |
 | [1252](bug-1252-echoed-flag-left-gaps.md) | With `MSG_CMSG_CLOEXEC`, a first stop still left gaps between the records of a `recvmmsg` |
+| [1259](bug-1259-two-spoilt-holders-take-over-30-s.md) | With two spoilt holders, a full pool took over 30 s to repair |
+| [1262](bug-1262-quotas-count-kept-slabs-at-the-new-size.md) | Quotas count kept slabs at the new size |
+| [1263](bug-1263-one-rack-name-in-two-zones.md) | A rack's name in two zones keeps pages on local disk |
+| [1264](bug-1264-an-idle-volume-never-hears-of-a-new-zone.md) | An idle volume never hears of a new zone |
+| [1265](bug-1265-a-second-rack-stalls-a-full-pool.md) | A second rack stalls a full pool |
+| [1266](bug-1266-a-starting-agent-clears-its-own-swap.md) | A starting agent clears its own swap |
+| [1270](bug-1270-removed-drop-in-outranks-the-owner.md) | After a stop, a reload still takes back a limit that the owner has raised |
+| [1271](bug-1271-start-puts-an-old-limit-back.md) | A start of Spillway puts back a limit that the owner has replaced |
+| [1272](bug-1272-stop-kills-a-unit-with-memorylimit.md) | `swap off` kills a unit that has a `MemoryLimit=` and no total |
+| [1273](bug-1273-reload-kills-a-scope-with-a-drop-in.md) | After a stop, a reload kills a transient unit whose limit is in a drop-in |
+| [1274](bug-1274-escaped-name-of-a-unit.md) | Systemd is not told of a unit whose cgroup has another name |
+| [1275](bug-1275-later-throttle-outlasts-the-stop.md) | A stop leaves a unit throttled, if it got its `MemoryHigh=` while it was paged |
+| [1277](bug-1277-reload-undoes-an-update-on-v1.md) | On cgroup v1, a reload after a stop undoes a runtime's update of the limit |
+| [1278](bug-1278-udev-delays-swap-on-nbd.md) | On NBD, a read by udev keeps swap off for 30 s |
+| [1279](bug-1279-later-throttle-with-a-resident-size.md) | After a stop, a reload throttles a unit with a resident size and a later `MemoryHigh=` |
+| [1281](bug-1281-inner-siblings.md) | Two inner cgroups that share a limit get their whole container killed |
+| [1284](bug-1284-inner-oom-group.md) | The adviser kills half of a service that has `memory.oom.group` |
+| [1288](bug-1288-half-locked-huge-readers.md) | A job that has locked just over half its limit is killed as if it had locked all |
+| [1289](bug-1289-unbraked-by-a-debugger.md) | A signal that waits for a process under a debugger lets a waiting container grow |
+| [1301](bug-1301-a-repair-in-place-does-not-crowd.md) | A repair in place does not crowd a stripe |
+| [1310](bug-1310-inner-neighbour.md) | A runaway in one inner service gets another service killed |
+| [1311](bug-1311-inner-restarted-writer.md) | A writer that is started again and again gets its whole container killed |
+| [1312](bug-1312-late-ban-on-writeback.md) | An owner's `memory.zswap.writeback = 0` is lost |

@@ -165,6 +165,22 @@ The new code was slower in every run, and used half as much processor time again
 4.99, 5.30 and 5.15 before it, and 8.56, 7.31 and 7.68 with it; the first of those had a busy host. The rest may be the bound on reading ahead ([bug 1201](bug-1201-a-stranded-scan-stops-other-jobs.md)).
 Real hosts use ublk or NBD, which merge nothing either, and were timed only in guests.
 
+The seven engines, by `python3 -m bench.jobs engine --percent 28 --seed 270112 --engine swap`, old and new in turn. Every output was right.
+
+| | ac820ce | 1491fa74 |
+|---|---|---|
+| DuckDB | 1.21 1.46 1.26 | 1.28 1.55 1.69 |
+| Lucene | 1.68 1.27 2.60 | 2.90 2.10 1.01 |
+| Polars | 1.52 1.72 1.66 | 5.00 1.99 2.33 |
+| Dask | 1.39 1.31 2.07 | 1.60 1.80 1.44 |
+| XGBoost | 1.45 1.57 1.45 | 1.55 1.47 1.58 |
+| H2 | 1.84 1.43 1.59 | 2.85 3.22 2.70 |
+| memcached | 1.97 1.58 2.53 | 2.24 1.92 1.87 |
+| **geometric mean** | **1.56 1.47 1.82** | **2.25 1.95 1.73** |
+| seconds that the machine's processors waited for its host | 1 93 38 | 679 201 21 |
+
+The host was busier for the new code's first two runs, so the gap is probably overstated. On seed 270110, ac820ce had 1.75, 1.63 and 1.45, and 7c224621 had 2.29, 1.79 and 1.73; there the first pair had a busy host.
+
 ## To repeat it
 
 As root, in about 16 minutes. `bench/` is the same in both commits. For the later fixes, put in 233727e and f181815.

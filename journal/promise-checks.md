@@ -676,3 +676,25 @@ Of those, only `reclaim_without_a_disk` (bug 1067) and `reboots` (bug 57) broke 
 | `swap_losses`, `swap_double_losses` | F5: programs were silent for 10 to 12 s | Both held on af65ad7e and nine cores. |
 | `storm` | B3 and F5, on time, at a load of 104 | Not run again. |
 | `slow_donor` | F24: reads were slowed 1.88 times | Not run again. |
+
+## Seed 270110, on 1491fa74: all 183 scenarios
+
+One run of `make promises`, six at a time on 20 cores, while guests used the others. The judge caught all 61 planted errors.
+**Of 137 promises 74 held, 12 were broken, and 51 are not judged by it.** No read was wrong, and no page was lost within the model.
+
+| broken | by |
+|---|---|
+| B3, S1 | A donor with no disk, and a paused borrower (1067) |
+| B3, L2 | A pager's loan took 5.8 s, at a load of 101 (58) |
+| B3 | In `unsaved_disturb`, 12 MiB that could not be saved came late, at a load of 100 (probably 1067) |
+| B3 | Three partial reclaims seemed 4 to 12 MiB short. Probably the judge's fault: each is just what must have been unparked between its two looks, which newly parked slabs hid. The judge is unchanged. |
+| B5 | A host that crashes or reboots (57), and `swap_freed` on a kernel that cannot be swept (444) |
+| B7, G3 | Calls under the pager, as [its known issues](../docs/pager-known-issues.md) and limits have them. The report shows 20 of the 23; they were not matched to bugs one by one. |
+| G5 | A signal to the group came twice, under both engines (179) |
+| G6 | In `swap_disturb` and `swap_totals`, jobs held up to 106 MiB under a limit of 48, with renewals in full pools (460) |
+| F5, G2 | In `swap_disturb`, two jobs were stuck for 10 s during such a renewal, and a call of a third failed. It could not record which; probably bugs 460 and 365, though the agent ran. |
+| F24 | `slow_donor` ([bug 1331](bug-1331-a-stalling-donor-slows-reads.md)) |
+| F25 | `swap_own_rack` ([bug 1332](bug-1332-reads-leave-the-rack.md)) |
+
+An independent record, with a checker of its own, ran on the same commit: 25 runs, with 3.9 million page reads and no wrong one. Two of its jobs did not end.
+In one, beyond the fault model, a request waited while a holder had come back under another name (probably 1260). The other is [bug 1330](bug-1330-a-guest-stands-still.md).

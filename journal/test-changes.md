@@ -510,3 +510,5 @@ By a second reader, who wrote none of the changes but the upper bound in the sec
 | `unparking` in `kept_slabs.py` | Counts repairs too | Stricter. |
 | `test_slow_fork.py`, `test_spreading_at_the_borrow_limit`, `test_loan_past_swap_size` | Expected failures must now pass; new cases | Stricter. What is left of bugs 1251 and 1244 has new expected failures, each for its own symptom. |
 | `test_safe_pages.py`, unit tests, `.ci/run`, `scripts/run-tests` | Additions only | Stricter. |
+
+`test_loan_past_own_limits` failed in 4 runs of 11, so bug 1193 is open again and the test is an expected failure. It is weaker, as the product is, and excuses less than 10 MB. No second reader has seen that.

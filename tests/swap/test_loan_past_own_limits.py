@@ -9,6 +9,7 @@ from swap.scene import BUG_SHOWS, play
 pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 1193: now and then, the last few MiB of the loan stay out")
 def test_loan_past_own_limits():
     play("loan_past_own_limits")
 

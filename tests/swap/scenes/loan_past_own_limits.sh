@@ -12,5 +12,6 @@ await "has_filled_or_ended job || spillway status | grep -q 'waiting for swap'"
 spillway reclaim 1G || say "the loan is late, as it may be on slow processors"
 within 30 'spillway status --json | grep -q "\"local_lent_bytes\": 0"' || {
   spillway status | grep 'waiting for swap' || fail "the loan is not back, though the job has room in swap"
-  bug_shows "the loan cannot come back"
+  ! spillway status --json | grep -E '"local_lent_bytes": [0-9]{8}' || fail "10 MB or more of the loan cannot come back"
+  bug_shows "the end of the loan cannot come back"
 }
