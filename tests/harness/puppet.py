@@ -1,4 +1,4 @@
-"""The self-checking programs of tests/pager/programs."""
+"""The self-checking programs of tests/programs."""
 
 import ctypes
 import subprocess

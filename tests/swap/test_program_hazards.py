@@ -1,4 +1,4 @@
-"""A program can't tell that it is paged. The programs do the checking: see ../pager/programs/hazards.
+"""A program can't tell that it is paged. The programs do the checking: see ../programs/hazards.
 
 These are the hazards that ask nothing of the pager's own parts, one or two of each kind.
 """

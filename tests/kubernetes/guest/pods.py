@@ -1,4 +1,4 @@
-"""Pods whose containers are puppets: see tests/pager/programs/puppet.cc."""
+"""Pods whose containers are puppets: see tests/programs/puppet.cc."""
 
 import json
 from pathlib import Path
