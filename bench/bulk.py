@@ -51,7 +51,7 @@ def kernel_alone(mode, options):
 def under_spillway(program, mode, options, threads=THREADS, gib=None, overrun=OVERRUN):
     """Counts time and CPU only while the job works, not while it sets up or ends."""
     def next_line():
-        return container.pager.stdout.readline() or sys.exit(f"bulk_job failed: {container.log()}")
+        return container.process.stdout.readline() or sys.exit(f"bulk_job failed: {container.log()}")
 
     gib = gib or options.gib
     command = [PROGRAMS / "bulk_job", *arguments(mode, threads, gib, options)]
@@ -60,10 +60,10 @@ def under_spillway(program, mode, options, threads=THREADS, gib=None, overrun=OV
             Container(cluster[0], int(gib * GIB / overrun) // PAGE * PAGE, command) as container:
         next_line()
         agents = {host: agent_usage(host) for host in cluster.hosts}
-        pager = cpu_seconds(container.pager.pid)
-        print(file=container.pager.stdin, flush=True)
+        pager = cpu_seconds(container.process.pid)
+        print(file=container.process.stdin, flush=True)
         run = json.loads(next_line())
-        run |= usage_since(agents) | {"pager_cpu_seconds": cpu_seconds(container.pager.pid) - pager}
+        run |= usage_since(agents) | {"pager_cpu_seconds": cpu_seconds(container.process.pid) - pager}
         outcome = container.finish()
     if outcome.status != 0:
         sys.exit(f"bulk_job gave status {outcome.status}: {outcome.log}")

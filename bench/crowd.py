@@ -48,7 +48,7 @@ def measure(cluster, count):
                  for i in range(count)]
         for container in crowd:
             container.wait_until_ready()
-        groups = ([container.pager.pid for container in crowd],
+        groups = ([container.process.pid for container in crowd],
                   [host.pid for host in cluster.hosts])
         time.sleep(SETTLING_SECONDS)
         idle = cores_used(*groups)

@@ -30,7 +30,7 @@ FIGURES = {"MiB/s expected": "local_return_bytes_per_second", "MiB lent": "local
 
 def start_borrowers(cleanup, host, count, options):
     limit = LIMIT_MIB[count] * MIB
-    puppets = [Puppet(cleanup.enter_context(Container(host, limit, [PUPPET])).pager)
+    puppets = [Puppet(cleanup.enter_context(Container(host, limit, [PUPPET])).process)
                for _ in range(count)]
     for puppet in puppets:
         puppet.do(f"grow {LIMIT_MIB[count] * 5 // 8}")

@@ -15,11 +15,11 @@ class Paced(Container):
         super().__init__(host, limit_mib * MIB, command, protection)
 
     def wait_until_ready(self):
-        if self.pager.stdout.readline() != "ready\n":
+        if self.process.stdout.readline() != "ready\n":
             raise RuntimeError(f"fault_timer did not start: {self.log()}")
 
     def start(self):
-        print(file=self.pager.stdin, flush=True)
+        print(file=self.process.stdin, flush=True)
 
     def result(self):
         """Waits for the end, and returns what the program measured."""

@@ -1,15 +1,11 @@
 import contextlib
 import itertools
 import os
-import platform
-import re
 
 import pytest
 
-from harness import Cluster, Device
+from harness import Cluster, Device, machine_swap
 from harness.checks import assert_no_crash, give_up
-
-OLDEST_KERNEL = (6, 18)
 
 
 def spread_by_file(guests):
@@ -18,13 +14,24 @@ def spread_by_file(guests):
     return {item: i / len(file) for file in files for i, item in enumerate(file)}
 
 
-@pytest.hookimpl(tryfirst=True)  # Before -m chooses.
 def pytest_collection_modifyitems(items):
-    for item in items:
-        if "machine_can_page" in item.fixturenames:
-            item.add_marker("pager")
     places = spread_by_file([item for item in items if item.get_closest_marker("guest")])
     items.sort(key=lambda item: (not item.get_closest_marker("lengthy"), places.get(item, 0)))
+
+
+@pytest.fixture(autouse=True)
+def reserved_swap(request):
+    """Gives a test that is marked `swap` the machine's swap, until its clusters have been stopped."""
+    if not request.node.get_closest_marker("swap"):
+        yield
+        return
+    if os.geteuid() != 0:
+        give_up("SWAP IS UNTESTED: it needs root")
+    try:
+        with machine_swap.reserved():
+            yield
+    except machine_swap.SwapUnavailable as reason:
+        give_up(f"SWAP IS UNTESTED: {reason}")
 
 
 @pytest.fixture
@@ -35,12 +42,10 @@ def cleanup():
 
 
 @pytest.fixture
-def start_cluster(cleanup, request):
+def start_cluster(cleanup):
     """Takes Cluster's arguments. It ends with the test, which fails if an agent crashed."""
 
     def start(**options):
-        if request.node.get_closest_marker("pager"):
-            options.setdefault("engine", "userfaultfd")
         cluster = cleanup.enter_context(Cluster(**options))
         cleanup.callback(lambda: assert_no_crash(cluster.logs()))
         return cluster
@@ -58,11 +63,3 @@ def start_device(cleanup):
         return cleanup.enter_context(device)
 
     return start
-
-
-@pytest.fixture
-def machine_can_page():
-    """For a test of the userfaultfd pager. It gives the test the mark `pager`."""
-    release = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
-    if os.geteuid() != 0 or release < OLDEST_KERNEL:
-        give_up("PAGING IS UNTESTED: it needs root and Linux 6.18 or later")

@@ -132,8 +132,8 @@ class ProgramLoop:
         with Container(self.host, job.limit, job.command, wrapper=wrapper) as self.container:
             status, output = None, ""
             with contextlib.suppress(subprocess.TimeoutExpired):
-                output, _ = self.container.pager.communicate(job.script, PATIENCE_SECONDS)
-                status = self.container.pager.returncode
+                output, _ = self.container.process.communicate(job.script, PATIENCE_SECONDS)
+                status = self.container.process.returncode
             log, report = self.container.log(), self.container.report()
         if "Start one with" in log and not output:
             self._record.refusals.append(Refusal(self.host.name, began, time.monotonic(), log))

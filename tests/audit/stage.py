@@ -112,7 +112,7 @@ class Stage:
         self.note("pause", hosts)
         pids = [host.pid for host in hosts]
         pids += [device.process.pid for device in self.devices if device.host in hosts]
-        pids += [-loop.container.pager.pid for loop in self.loops
+        pids += [-loop.container.process.pid for loop in self.loops
                  if loop.host in hosts and loop.running]  # The whole process group.
         if self.engine.swaps and self.engine.may_harm_pages and any(
                 loop.host in hosts for loop in self.loops):

@@ -34,7 +34,7 @@ def audit(*options, program="spillway", engine="userfaultfd"):
     return result
 
 
-@pytest.mark.pager
+@pytest.mark.swap
 @pytest.mark.alone
 def test_no_promise_is_broken_within_the_fault_model_or_beyond_it():
     programs = ("--programs", "puppet", "model")  # All of them would take minutes on two cores.
@@ -43,7 +43,7 @@ def test_no_promise_is_broken_within_the_fault_model_or_beyond_it():
     assert audit(*programs, "--episodes", "kill_many").returncode == 0
 
 
-@pytest.mark.pager
+@pytest.mark.swap
 @pytest.mark.alone
 def test_no_promise_is_broken_when_reclaims_call_a_local_loan():
     result = audit("--trials=0", "--loan-trials=1", "--programs", "--episodes", "all_reclaim")
@@ -51,7 +51,7 @@ def test_no_promise_is_broken_when_reclaims_call_a_local_loan():
     assert re.search(r" [1-9]\d* programs on a local loan", result.stdout)
 
 
-@pytest.mark.pager
+@pytest.mark.swap
 @pytest.mark.alone
 def test_a_called_loan_is_back_in_time_though_its_program_runs_on():
     result = audit("--programs", "idle_on_loan", "--episodes", "all_reclaim")
@@ -59,7 +59,7 @@ def test_a_called_loan_is_back_in_time_though_its_program_runs_on():
     assert re.search(r" [1-9]\d* programs on a local loan", result.stdout)
 
 
-@pytest.mark.pager
+@pytest.mark.swap
 @pytest.mark.long
 @pytest.mark.timeout(3000)
 @pytest.mark.xfail(reason="bug 140: programs that rewrite their memory outlast 180 s",
@@ -75,7 +75,7 @@ def test_no_promise_is_broken_in_four_clusters_that_share_a_disk():
         raise TimeoutError(f"programs were late with seeds {broken}")
 
 
-@pytest.mark.pager
+@pytest.mark.swap
 @pytest.mark.planted
 @pytest.mark.parametrize("bug", PLANTED_BUGS)
 def test_a_planted_bug_is_caught(bug):

@@ -47,6 +47,10 @@ class Host(Daemon):
     def lent_bytes(self):
         return self.status()["lent_bytes"]
 
+    def borrowed(self, figure="remote_bytes"):
+        """The figure, summed over its volumes. The containers of a host share those of its swap."""
+        return sum(borrower[figure] for borrower in self.status()["borrowers"])
+
     def metrics(self):
         """The text that Prometheus would scrape."""
         return http_get(f"http://{self.status()['metrics']}/metrics")

@@ -21,7 +21,10 @@ class Outcome:
 
 
 class Container:
-    """Starts at once, with pipes for stdin and stdout. As a context manager, it is killed on exit."""
+    """Starts at once. As a context manager, it is killed on exit.
+
+    `process` is the Popen of `spillway run`, with text pipes for stdin and stdout.
+    """
 
     def __init__(self, host, limit, command, protection=None, wrapper=(), options=()):
         self.host = host
@@ -33,7 +36,7 @@ class Container:
             options += ["--protection", protection]
         words = (*wrapper, host.program, "run", *options, "--", *command)
         with self._log.open("w") as log:
-            self.pager = start_pausable(
+            self.process = start_pausable(
                 [str(word) for word in words], text=True, stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE, stderr=log)
 
@@ -41,51 +44,54 @@ class Container:
         return self
 
     def __exit__(self, *_):
-        with self.pager, self._folder:
-            self.pager.kill()
+        with self.process, self._folder:
+            self.process.kill()
 
     @property
     def running(self):
-        return self.pager.poll() is None
+        return self.process.poll() is None
 
     def log(self):
-        """What the pager and the command have written to stderr so far."""
+        """What `run` and the command have written to stderr so far."""
         return self._log.read_text(errors="replace")
+
+    @property
+    def cgroup(self):
+        return Cgroup(Cgroup.own().path / f"spillway-{unique_name(self.process.pid)}")
 
     def members(self):
         """The processes in its cgroup."""
         with contextlib.suppress(OSError):
-            name = f"spillway-{unique_name(self.pager.pid)}"
-            return Cgroup(Cgroup.own().path / name).pids()
+            return self.cgroup.pids()
         return []
 
     def describe(self):
-        """What each of its threads and the pager's is doing, for when it seems to hang."""
-        pids = ",".join(map(str, [self.pager.pid, *self.members()]))
+        """What each of its threads and those of `run` is doing, for when it seems to hang."""
+        pids = ",".join(map(str, [self.process.pid, *self.members()]))
         return subprocess.run(["ps", "-L", "-o", "pid,tid,stat,time,wchan:32,comm", "-p", pids],
                               capture_output=True, text=True).stdout
 
     def report(self):
-        """Empty until the pager has ended in good order."""
+        """Empty until `run` has ended in good order."""
         return json.loads(self._report.exists() and self._report.read_text() or "{}")
 
-    def borrowed(self, kind="remote_bytes"):
-        """This container's figure in its host's status; zero while it is not listed."""
-        borrowers = self.host.status()["borrowers"]
-        return sum(borrower[kind] for borrower in borrowers if borrower["pid"] == self.pager.pid)
+    def status(self):
+        """Its entry among the containers of its host's status; empty while it is not listed."""
+        entries = self.host.status()["containers"]
+        return next((entry for entry in entries if Path(entry["cgroup"]).name == self.cgroup.path.name), {})
 
     def wait_until_borrowed(self, size, seconds=60):
-        """False if the command ended before it had that many bytes on donors."""
-        wait_until(lambda: not self.running or self.borrowed() >= size,
+        """False if the command ended before its host had that many bytes on donors."""
+        wait_until(lambda: not self.running or self.host.borrowed() >= size,
                    f"{size} bytes are on donors", seconds)
         return self.running
 
     def finish(self, seconds=120):
         """Closes stdin and waits for the end. Raises subprocess.TimeoutExpired if it is late."""
         try:
-            output, _ = self.pager.communicate(timeout=seconds)
+            output, _ = self.process.communicate(timeout=seconds)
         except subprocess.TimeoutExpired:
             print(self.describe())
             assert "wrong data" not in self.log(), "where a hang is expected, it must not hide that"
             raise
-        return Outcome(self.pager.returncode, output, self.log(), self.report())
+        return Outcome(self.process.returncode, output, self.log(), self.report())

@@ -131,11 +131,10 @@ class OciContainer:
         self.runtime.communicate(timeout=seconds)
         return self.runtime.returncode
 
-    def borrower(self, host):
-        """Its entry in the host's status, once it has one."""
+    def status(self, host):
+        """Its entry among the containers of the host's status, once it has one."""
 
         def find():
-            return next((borrower for borrower in host.status()["borrowers"]
-                         if borrower["name"] == self.name), None)
+            return next((entry for entry in host.status()["containers"] if entry["name"] == self.name), None)
 
-        return wait_until(find, f"{self.name} has a pager")
+        return wait_until(find, f"{self.name} is listed")

@@ -76,19 +76,8 @@ def fate(child):
 
 
 def unique_name(pid):
-    """As in the names of a pager's cgroups, if it shares our PID namespace."""
+    """As in the name of the cgroup that `spillway run` makes, if that process shares our PID namespace."""
     return f"{pid}-{os.stat('/proc/self/ns/pid').st_ino}"
-
-
-def watchdog_of(pager):
-    """Waits for it, if the pager has only just been started."""
-    def found():
-        return [child for child in children(pager)
-                if Path(f"/proc/{child}/comm").read_text() == "pager-watchdog\n"]
-
-    wait_until(found, "the pager has a watchdog")
-    (watchdog,) = found()
-    return watchdog
 
 
 def stop(*pids):
@@ -96,18 +85,6 @@ def stop(*pids):
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     wait_until(lambda: all(state(pid) == "T" for pid in pids), "they have stopped")
-
-
-def stop_while_it_traces_nothing(of_process, pager, *others):
-    def has_stopped_so():
-        stop(pager, *others)
-        if (all(state(thread.name) in ("T", None) for thread in Path(f"/proc/{pager}/task").iterdir())
-                and "TracerPid:\t0" in Path(f"/proc/{of_process}/status").read_text()):
-            return True
-        os.kill(pager, signal.SIGCONT)  # It runs until the next try.
-        return False
-
-    wait_until(has_stopped_so, f"the pager is paused, and has not stopped process {of_process}")
 
 
 @contextlib.contextmanager

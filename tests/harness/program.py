@@ -16,9 +16,6 @@ BUILD = ROOT / os.environ.get("SPILLWAY_BUILD", "build")
 SPILLWAY = BUILD / os.environ.get("SPILLWAY_PROGRAM", "spillway")
 BENCH_TOOL = BUILD / "spillway_bench"
 
-# Some hazards set their scene with a userfaultfd of their own. The test of the ban takes this away.
-os.environ.setdefault("SPILLWAY_DEBUG_OPEN_USERFAULTFD", "1")
-
 CRASH = re.compile(r"broken invariant|Sanitizer|runtime error|terminate called")
 
 

@@ -10,14 +10,6 @@ from .program import ROOT
 PROGRAMS = ROOT / "build" / "programs"  # Never sanitized: they are what is paged, not what is tested.
 PUPPET = PROGRAMS / "puppet"
 WITHOUT_SYS_RESOURCE = ("setpriv", "--bounding-set=-sys_resource")
-# A FUSE mount anywhere on the host can turn reference checks on, which have a test of their own.
-WITHOUT_OTHER_TESTS_FUSE = ("unshare", "--mount", "sh", "-c",
-                            'mount -t tmpfs none /sys/class/bdi && exec "$@"', "sh")
-
-
-def preloading(library):
-    """A wrapper that loads one of the programs' libraries into a pager."""
-    return ("env", f"LD_PRELOAD={PROGRAMS / f'lib{library}.so'}")
 
 
 def hazard_names():

@@ -54,8 +54,8 @@ def run_program(book, draws):
     with Container(book.host(), limit, command, protection) as container:
         status, output, report = None, "", {}
         with contextlib.suppress(subprocess.TimeoutExpired):
-            output, _ = container.pager.communicate(script, PATIENCE_SECONDS)
-            status, report = container.pager.returncode, container.report()
+            output, _ = container.process.communicate(script, PATIENCE_SECONDS)
+            status, report = container.process.returncode, container.report()
         log = container.log()
     if "Start one with" in log and not output:
         return note_refusal(book, began, log)

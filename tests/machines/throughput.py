@@ -50,7 +50,7 @@ def measure(book, options):
     round_trip = round_trip_ms(host)
     time.sleep(max(0, options.at - book.now()))
     with Container(host, LIMIT_MIB * MIB, [PUPPET]) as container:
-        Puppet(container.pager).send("pin", f"grow {2 * LIMIT_MIB}", *["check", "write"] * 1000)
+        Puppet(container.process).send("pin", f"grow {2 * LIMIT_MIB}", *["check", "write"] * 1000)
         time.sleep(WARM_UP_SECONDS)
         before = counters(host)
         time.sleep(options.seconds)

@@ -15,7 +15,7 @@ def start_puppet(cleanup, machine_can_page):
     def start(host):
         container = cleanup.enter_context(Container(host, 32 * MIB, [PUPPET]))
         cleanup.callback(lambda: print(container.log()[-20000:]))
-        puppet = Puppet(container.pager)
+        puppet = Puppet(container.process)
         puppet.do("pin", "grow 64")
         return container, puppet
 

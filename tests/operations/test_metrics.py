@@ -56,7 +56,7 @@ def test_a_hosts_totals_are_true_and_outlive_its_borrowers(cleanup, start_cluste
     awkward = cluster.directory / 'a "name\\\né'
     awkward.symlink_to(PUPPET)
     container = cleanup.enter_context(Container(host, 32 * MIB, [awkward]))
-    puppet = Puppet(container.pager)
+    puppet = Puppet(container.process)
     assert not re.search(r"^spillway_volume", host.metrics(), re.MULTILINE), "it has not spilled"
     puppet.do("grow 64", "check")
     assert re.search(r"^spillway_volume", host.metrics(), re.MULTILINE)

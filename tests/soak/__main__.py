@@ -117,14 +117,14 @@ class Harms:
             yield self.kill_a_donor if turn == kill_at else self._draws.choice(repeated or [None])
 
     def pause_run(self):
-        self._pause_briefly(lambda: [self._container.pager.pid])
+        self._pause_briefly(lambda: [self._container.process.pid])
 
     def pause_run_alone(self):
         """It keeps a queued SIGCONT to itself."""
-        self._container.pager.send_signal(signal.SIGSTOP)
+        self._container.process.send_signal(signal.SIGSTOP)
         self._linger()
         if self._container.running:
-            ctypes.CDLL(None).sigqueue(self._container.pager.pid, signal.SIGCONT, None)
+            ctypes.CDLL(None).sigqueue(self._container.process.pid, signal.SIGCONT, None)
 
     def pause_the_program(self):
         self._pause_briefly(self._container.members)

@@ -73,7 +73,7 @@ def reconfigure(host, **settings):
 
 def test_run_pages_every_kind_of_memory_with_nothing_inside_the_container(cluster, run):
     container = run("--name", "job")
-    puppet = Puppet(container.pager)
+    puppet = Puppet(container.process)
     puppet.do("grow 96", "share 32", "memfd 32", "load 32", "check", "write", "wander", "check")
     assert puppet.cgroup.peak_bytes() <= limit_of(puppet.cgroup) == LIMIT
     theirs, ours = status_of(puppet.pid), status_of("self")
@@ -98,11 +98,11 @@ def test_run_pages_every_kind_of_memory_with_nothing_inside_the_container(cluste
 
 def test_run_shows_the_total_and_kills_past_it(run):
     container = run("--total", TOTAL)
-    puppet = Puppet(container.pager)
+    puppet = Puppet(container.process)
     puppet.do("grow 184", "check", "write", "check")
     assert int(Path(f"/proc/{puppet.pid}/root{SHOWN_LIMIT}").read_text()) == TOTAL
     puppet.send("grow 24")
-    container.pager.wait(5)
+    container.process.wait(5)
     outcome = container.finish()
     assert outcome.status == outcome.report["exit_status"] == KILLED
     assert outcome.report["killed_past_total"] and "its total is 192.0 MiB" in outcome.log
@@ -169,7 +169,7 @@ def test_only_what_the_host_gives_may_be_asked_for(cluster, run):
 
 def test_a_container_waits_when_its_own_limits_on_borrowing_and_disk_are_used_up(cluster, run):
     container = run("--borrow-limit", "32M", "--disk-limit", "16M")
-    puppet = Puppet(container.pager)
+    puppet = Puppet(container.process)
     puppet.send("grow 160")
     wait_until(lambda: any(each["waiting"] for each in cluster[0].status()["containers"]), "it waits")
     # VmSwap alone would not do: it counts pages that are on their way out, and still resident.
@@ -181,14 +181,14 @@ def test_a_container_waits_when_its_own_limits_on_borrowing_and_disk_are_used_up
 def test_its_system_calls_wait_there_too_and_it_can_still_be_ended(cluster, run):
     """Bug 365."""
     container = run("--borrow-limit", "1G", "--disk-limit", "0")
-    puppet = Puppet(container.pager)
+    puppet = Puppet(container.process)
     puppet.send("grow 570")  # Of the 576 MiB that it may have.
     wait_until(lambda: swapped(puppet.pid) > 480 * MIB, "it has nearly used them up")
     wait_until(lambda: any(each["waiting"] for each in cluster[0].status()["containers"]), "it waits")
     puppet.send("load-by-parts 32")
     time.sleep(1)
     assert container.running
-    container.pager.terminate()
+    container.process.terminate()
     assert container.finish().report["exit_status"] == 128 + signal.SIGTERM
 
 
@@ -203,10 +203,10 @@ def test_faults_and_system_calls_wait_for_donors_that_take_no_pages(cluster, run
     crowd = ('echo; read _; for i in 1 2 3 4 5 6; do echo grow 8 load 8 check | "$0" & jobs="$jobs $!"; done\n'
              'for job in $jobs; do wait $job || exit; done')
     container = run(command=("sh", "-c", crowd, PUPPET), limit=32 * MIB)
-    container.pager.stdout.readline()
+    container.process.stdout.readline()
     for donor in cluster[1:]:
         donor.lend(0) if trouble == "full" else donor.pause()
-    print(file=container.pager.stdin, flush=True)
+    print(file=container.process.stdin, flush=True)
     time.sleep(4)
     assert container.running and len(container.members()) > 1, container.log()
     for donor in cluster[1:]:
@@ -217,7 +217,7 @@ def test_faults_and_system_calls_wait_for_donors_that_take_no_pages(cluster, run
 
 def test_a_job_runs_on_without_the_agent_and_the_next_agent_takes_it_on(cluster, run):
     container = run("--total", TOTAL)
-    puppet = Puppet(container.pager)
+    puppet = Puppet(container.process)
     cluster[0].pause()
     puppet.do("grow 128", "check", "write")
     cluster[0].resume()
@@ -225,19 +225,19 @@ def test_a_job_runs_on_without_the_agent_and_the_next_agent_takes_it_on(cluster,
         puppet.send("write")
         time.sleep(0.03)  # The agent is now reclaiming.
         cluster[0].kill()
-        assert container.pager.stdout.readline() == "ok\n" and limit_of(puppet.cgroup) == LIMIT
+        assert container.process.stdout.readline() == "ok\n" and limit_of(puppet.cgroup) == LIMIT
         puppet.do("check")
         cluster[0].restart(keep_slabs=True)
         wait_until(lambda: cluster[0].status()["containers"], "the agent has taken it on again")
     puppet.send("grow 96")
-    assert container.pager.wait(10) == KILLED
+    assert container.process.wait(10) == KILLED
 
 
 def test_killing_run_ends_its_job_and_removes_the_cgroup(run):
     container = run()
-    puppet = Puppet(container.pager)
+    puppet = Puppet(container.process)
     puppet.do("grow 96")
-    container.pager.kill()
+    container.process.kill()
     wait_until(lambda: not puppet.cgroup.path.exists(), "the cgroup has gone", seconds=10)
     assert state(puppet.pid) is None
 
@@ -286,7 +286,7 @@ def test_a_modelled_host_that_looks_for_containers_has_swap_before_it_finds_one(
 def test_a_local_loan_spares_paging_and_comes_back_in_time(cluster, run):
     reconfigure(cluster[0], lend_locally="256M", loan_return_rate="1G")
     container = run()
-    puppet = Puppet(container.pager)
+    puppet = Puppet(container.process)
     wait_until(lambda: limit_of(puppet.cgroup) == LIMIT + 256 * MIB, "it has its loan")
     puppet.do("grow 256", "check")
     assert swapped(puppet.pid) == 0
@@ -298,5 +298,5 @@ def test_a_local_loan_spares_paging_and_comes_back_in_time(cluster, run):
     cluster[0].reclaim()
     assert limit_of(puppet.cgroup) == LIMIT and time.monotonic() - start < 2
     assert container.running and cluster[0].status()["local_lent_bytes"] == 0
-    container.pager.terminate()
+    container.process.terminate()
     assert container.finish().report["peak_local_loan_bytes"] >= 192 * MIB

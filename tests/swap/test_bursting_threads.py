@@ -20,8 +20,8 @@ def test_none_gets_sigsegv(cluster, tmp_path):
     for seed in range(100):
         with Container(cluster[0], 16 * MIB, [tmp_path / "paged", "heap", 64, THREADS, seed, 2000]) as container:
             for _ in range(THREADS):
-                container.pager.stdout.readline()
-            container.pager.terminate()
+                container.process.stdout.readline()
+            container.process.terminate()
             status = container.finish().report["exit_status"]
         known_failure_if(status == 128 + signal.SIGSEGV)
         assert status == 0

@@ -16,7 +16,7 @@ pytestmark = [pytest.mark.swap, pytest.mark.alone, pytest.mark.long]
 def test_busy_containers_give_their_loans_back_in_time(start_cluster):
     host = start_cluster(hosts=4, lend="1G", engine="swap", lend_locally="128M", loan_return_rate="100M")[0]
     with ExitStack() as stack:
-        puppets = [Puppet(stack.enter_context(Container(host, 64 * MIB, [PROGRAMS / "puppet"])).pager) for _ in range(4)]
+        puppets = [Puppet(stack.enter_context(Container(host, 64 * MIB, [PROGRAMS / "puppet"])).process) for _ in range(4)]
         for puppet in puppets:
             puppet.do("grow 88", "check")
         for puppet in puppets:

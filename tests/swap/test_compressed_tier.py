@@ -43,7 +43,7 @@ def job(start_cluster):
     before = zswap_settings()
     cluster = start_cluster(hosts=4, lend="1G", engine="swap", compressed_tier=True)
     with Container(cluster[0], LIMIT, [sys.executable, "-c", JOB]) as container:
-        yield Puppet(container.pager)
+        yield Puppet(container.process)
         assert container.finish().status == 0
     spillway("swap", "off")
     assert zswap_settings() == before

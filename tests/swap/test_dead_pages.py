@@ -19,7 +19,7 @@ def test_a_killed_containers_pages_are_freed_within_30_seconds(cluster, cleanup)
         os.sched_setaffinity(int(thread), [processor])
     containers = [cleanup.enter_context(Container(cluster[0], 32 * MIB, ["taskset", "-c", processor, PUPPET]))
                   for _ in range(2)]
-    survivor, victim = (Puppet(container.pager) for container in containers)
+    survivor, victim = (Puppet(container.process) for container in containers)
     for _ in range(96):
         for puppet in (survivor, victim):
             puppet.do("grow 1")
@@ -29,6 +29,6 @@ def test_a_killed_containers_pages_are_freed_within_30_seconds(cluster, cleanup)
 
     most = survivor.bytes_out() * 9 // 8 + os.cpu_count() * MIB // 2  # As docs/sweep.md says.
     assert stored() > most
-    containers[1].pager.kill()
+    containers[1].process.kill()
     wait_until(lambda: stored() <= most, "the victim's pages have been freed", seconds=30, interval=0.2)
     survivor.do("check")

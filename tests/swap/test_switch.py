@@ -25,7 +25,7 @@ def assert_off():
 def puppet(cluster, cleanup):
     """It holds 128 MiB under a limit of 64."""
     container = cleanup.enter_context(Container(cluster[0], 64 * MIB, [PUPPET]))
-    puppet = Puppet(container.pager)
+    puppet = Puppet(container.process)
     puppet.do("grow 96", "memfd 32")
     assert sum(machine_swap.areas().values()) >= 64 * MIB
     return puppet
