@@ -1,7 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(spillway_bench ${sources})
-target_link_libraries(spillway_bench PRIVATE spillway_block spillway_borrower spillway_command
-                      spillway_policy)
+target_link_libraries(spillway_bench PRIVATE spillway_block spillway_borrower spillway_command)
 use_precompiled_header(spillway_bench)
 compile_by_folder(spillway_bench)
 

@@ -18,6 +18,5 @@ int main(int argc, char** argv) {
     bench::add_library_command(program);
     bench::add_block_command(program);
     bench::add_load_command(program);
-    bench::add_replay_command(program);
   });
 }

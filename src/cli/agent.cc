@@ -6,7 +6,6 @@
 #include <csignal>
 
 #include "cli/commands.h"
-#include "cli/engines.h"
 #include "os/limits.h"
 #include "os/service_manager.h"
 #include "os/signal_watch.h"
@@ -59,9 +58,7 @@ Result<int> run_agent(const AgentOptions& options) {
   int received = 0;
   TRY_ASSIGN(const auto signals, SignalWatch::start(*loop, {SIGINT, SIGTERM, SIGHUP},
                                                     [&](int signal) { received = signal; }));
-  const Path socket = config.socket;
   TRY_ASSIGN(const auto agent, Agent::start(*loop, std::move(config)));
-  const auto cleanup = start_engine_cleanup(*loop, socket);
   while (received == 0 && agent->is_starting()) {
     loop->turn(Duration::max());
   }

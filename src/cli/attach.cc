@@ -1,7 +1,7 @@
 #include <spdlog/spdlog.h>
 
+#include "adviser/swap_engine.h"
 #include "cli/commands.h"
-#include "cli/engines.h"
 #include "cli/paging.h"
 #include "engine/attaching.h"
 #include "oci/bundle.h"
@@ -33,7 +33,7 @@ Result<int> attach(AttachArguments& options) {
   // The pagers that an agent starts share its log, so each signs its lines.
   spdlog::set_default_logger(
       spdlog::default_logger()->clone(fmt::format("spillway[{}]", borrower.name)));
-  TRY_ASSIGN(const auto engine, engine_of(borrower.agent_socket));
+  const auto engine = adviser::make_engine();
   TRY(engine->attach(options, [&] { announce(options, kAttachedAnnouncement); }));
   return 0;
 }

@@ -2,7 +2,6 @@
 #include "agent/kubelet.h"
 #include "agent/swap_host.h"
 #include "cli/commands.h"
-#include "cli/engines.h"
 #include "control/client.h"
 #include "doctor/container.h"
 #include "doctor/host.h"
@@ -103,18 +102,12 @@ void examine_agent(const DoctorOptions& options, Report& report) {
   report.add("peers", doctor::check_peers(*terms));
 }
 
-// The running agent's, or else the one that it would start with.
-EngineKind engine_to_check(const DoctorOptions& options) {
-  if (const auto terms = ask_agent<Terms>(options.agent, BorrowRequest{})) {
-    return terms->engine;
-  }
-  const Path file = options.config.empty() ? kPackagedConfig : options.config;
-  return parse_config(file, read_file(file).value_or("")).value_or({}).terms.engine;
-}
-
 Result<int> examine(const DoctorOptions& options) {
   Report report;
-  const doctor::EngineChecks engine = checks_of(engine_to_check(options));
+  const doctor::EngineChecks engine{.kernel = doctor::check_kernel_for_swap,
+                                    .privileges = doctor::check_privileges_for_swap,
+                                    .cgroups = doctor::check_cgroups,
+                                    .container = doctor::check_container_for_swap};
   report.add("kernel", engine.kernel());
   report.add("kernel", doctor::check_huge_pages());
   report.add("privileges", engine.privileges());

@@ -3,8 +3,8 @@
 
 #include <csignal>
 
+#include "adviser/swap_engine.h"
 #include "cli/commands.h"
-#include "cli/engines.h"
 #include "cli/paging.h"
 #include "os/log.h"
 
@@ -42,7 +42,7 @@ Result<int> run(RunOptions options) {
   if (options.borrower.name.empty()) {
     options.borrower.name = Path(options.command.front()).filename();
   }
-  TRY_ASSIGN(const auto engine, engine_of(options.borrower.agent_socket));
+  const auto engine = adviser::make_engine();
   TRY_ASSIGN(const int wait_status, engine->run(options));
   return end_like(wait_status);
 }

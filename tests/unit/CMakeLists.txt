@@ -10,7 +10,7 @@ target_include_directories(test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(test_support PUBLIC spillway_donor spillway_volume spillway_world GTest::gtest)
 compile_by_folder(test_support)
 
-file(GLOB sources CONFIGURE_DEPENDS *.cc pager/*.cc)
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
 get_property(libraries GLOBAL PROPERTY SPILLWAY_LIBRARIES)
 add_executable(unit_tests ${sources})
 target_link_libraries(unit_tests PRIVATE ${libraries} test_support GTest::gmock_main)

@@ -12,7 +12,6 @@
 
 #include "container/cgroups/oom_shield.h"
 #include "container/procfs.h"
-#include "pager/accounting/memory_budget.h"
 
 namespace spillway {
 namespace {
@@ -38,24 +37,6 @@ TEST(Cgroup, AHandleDoesNotFreezeALaterCgroupAtItsPath) {
   EXPECT_TRUE(earlier->is_frozen());
   EXPECT_FALSE(Cgroup::open(parent / "container")->is_frozen());
   std::filesystem::remove_all(parent);
-}
-
-TEST(MemoryBudget, TheReserveShrinksNoFurtherThanItMust) {
-  const Path path = Path(testing::TempDir()) / fmt::format("budget-{}", ::getpid());
-  make_cgroup(path);
-  EXPECT_TRUE(write_file(path / "memory.current", std::to_string(120 * kMiB)));
-  const Result<Cgroup> cgroup = Cgroup::open(path);
-  pager::MemoryBudget budget(*cgroup, 128 * kMiB);
-  const auto reserve_beside = [&](int64_t unpageable_mib) {
-    budget.set_unpageable(unpageable_mib * kMiB);
-    return budget.measure().usual_watermarks.reserve / kMiB;
-  };
-
-  EXPECT_EQ(reserve_beside(0), 32);
-  EXPECT_EQ(reserve_beside(72), 32);
-  EXPECT_EQ(reserve_beside(88), 24);
-  EXPECT_EQ(reserve_beside(112), 4);
-  std::filesystem::remove_all(path);
 }
 
 pid_t child_with_score(const char* score) {

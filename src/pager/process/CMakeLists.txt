@@ -1,1 +1,0 @@
-spillway_library(process spillway_container)
