@@ -21,6 +21,7 @@ from .emulator import qemu_command
 from .kernels import KERNELS, Kernel
 from .program import SPILLWAY
 from .puppet import PROGRAMS
+from .vm_console import KERNEL_OPTIONS, QEMU_OPTIONS, watch_guest
 
 INIT = Path(__file__).with_name("vm_init.sh")
 FOLDER = os.environ.get("SPILLWAY_TEST_GUEST_FOLDER", "/var/tmp")  # For the guests' disks.
@@ -89,32 +90,25 @@ def make_initrd(kernel, folder):
     return initrd
 
 
-def _boot(qemu):
-    lines = []
-    with subprocess.Popen(qemu, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True,
-                          errors="replace") as guest:
-        for line in guest.stdout:
-            print(line, end="", flush=True)
-            lines.append(line)
-    return "".join(lines)
-
-
 def boot(kernel, disk, init, seconds, memory="2G", kernel_options="", processor=PROCESSOR, processors=None,
          initrd=None, devices=(), instruction_ns=None):
-    """Prints the guest's console as it comes, and returns the status that its script reports."""
+    """Prints the guest's console as it comes, and returns the status that its script reports.
+
+    After `seconds` the state of every processor and task is printed too, and the guest is ended.
+    """
     speed = ["tcg", "-icount", f"shift={instruction_ns.bit_length() - 1}"] if instruction_ns else ["tcg,thread=multi"]
     qemu = [
-        "timeout", "--foreground", str(seconds), *OWN_SESSION, *qemu_command(),
+        *OWN_SESSION, *qemu_command(),
         "-accel", *speed, "-cpu", processor, "-m", memory,
         "-smp", str(processors or min(4, len(os.sched_getaffinity(0)))), "-nodefaults", "-display", "none",
-        "-serial", "stdio", "-no-reboot", "-kernel", kernel, *(["-initrd", initrd] if initrd else []),
+        *QEMU_OPTIONS, "-no-reboot", "-kernel", kernel, *(["-initrd", initrd] if initrd else []),
         "-drive", f"file={disk},format=raw,if=none,id=disk,cache=unsafe",
         "-device", "nvme,drive=disk,serial=root", *devices,
         # A starved guest would call its clock unstable, and go over to one that is slow to read.
         "-append", "console=ttyS0 quiet panic=-1 mitigations=off tsc=reliable "
-                   f"root=/dev/nvme0n1 rootwait rw init={init} {kernel_options}"]
+                   f"root=/dev/nvme0n1 rootwait rw init={init} {KERNEL_OPTIONS} {kernel_options}"]
     for _ in range(MOST_BOOTS):
-        console = _boot(qemu)
+        console = watch_guest(qemu, seconds)
         # qemu's threads now and then miss the kernel patching its own code as it boots.
         if "Oops: int3" not in console or re.search(r"^\d+\.\d+\.\d", console, re.MULTILINE):
             break
