@@ -5,9 +5,9 @@ reads may fail but never be wrong. Seeds take turns, in pairs, at small slabs an
 After those come further trials, with the next seeds, in which a host also makes local loans and
 every reclaim there calls them. Needs root.
 
-A machine has one swap. So under the swap engine trials run one at a time, and all of a trial's
-programs are on one host. Its swap server is paused with that host, and its programs go beyond the
-model, only with --own-machine.
+A machine has one swap. So trials that have programs take turns, and all of a trial's programs are
+on one host. Its swap server is paused with that host, and its programs go beyond the model, only
+with --own-machine.
 """
 
 import argparse
@@ -17,6 +17,7 @@ import pickle
 import random
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import BUILD, MIB, SPILLWAY, machine_swap
@@ -24,7 +25,6 @@ from harness import BUILD, MIB, SPILLWAY, machine_swap
 from . import programs
 from .checker import violations
 from .episodes import BEYOND_MODEL, WITHIN_MODEL
-from .stage import Engine
 from .trial import run_trial
 
 EPISODES = {episode.__name__: episode for episode in WITHIN_MODEL + BEYOND_MODEL}
@@ -32,21 +32,31 @@ PROGRAMS = {program.__name__: program for program in programs.ALL + programs.OPT
 EXAMPLES_PER_PROMISE = 3
 TRIAL_SECONDS = 900
 TRIALS_PER_LOAN_TRIAL = 5
+TURN_AT_SWAP = threading.Lock()
 
 
-def schedule(seed):
+def choose_episodes(options, seed):
+    if options.episodes:
+        return [EPISODES[name] for name in options.episodes]
     episodes = WITHIN_MODEL if seed % 2 else WITHIN_MODEL + BEYOND_MODEL
     return random.Random(seed).sample(episodes, len(episodes))
+
+
+def choose_programs(options, seed, with_loans):
+    wanted = programs.ALL if options.programs is None else map(PROGRAMS.get, options.programs)
+    wanted = list(dict.fromkeys([*wanted, *[programs.on_loan] * with_loans]))
+    if set(choose_episodes(options, seed)).isdisjoint(BEYOND_MODEL):
+        return wanted
+    return [each for each in wanted if each in programs.FIT_FOR_LOSS and options.own_machine]
 
 
 def exposure(record):
     """What the faults met. A run that paged nothing, or fell between faults, proves little."""
     struck = [run for run in record.runs if run.report.get("paged_out_bytes") and any(
         run.began < time < run.ended for time, _ in record.faults)]
-    ahead = sum(run.report["along_pointers_bytes"] or 0 for run in struck)
     lent = sum(bool(run.report.get("peak_local_loan_bytes")) for run in struck)
     return (f"paged through a fault: {dict(collections.Counter(run.program for run in struck))}, "
-            f"with {ahead / MIB:.0f} MiB read along pointers and {lent} programs on a local loan")
+            f"with {lent} programs on a local loan")
 
 
 def summary(record):
@@ -94,10 +104,13 @@ def report(seed, record):
     return False
 
 
-def run_in_namespace(engine, seed, with_loans):
+def run_in_namespace(options, seed, with_loans):
     command = ["timeout", "--signal=INT", str(TRIAL_SECONDS), "unshare", "--net", sys.executable,
                "-m", "audit", *sys.argv[1:], f"--inside={seed}", *["--inside-loans"] * with_loans]
-    with machine_swap.reserved() if engine.swaps else contextlib.nullcontext():
+    with contextlib.ExitStack() as reservation:
+        if choose_programs(options, seed, with_loans):
+            reservation.enter_context(TURN_AT_SWAP)
+            reservation.enter_context(machine_swap.reserved())
         trial = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     print(trial.stdout, end="", flush=True)
     return trial.returncode == 0
@@ -116,7 +129,6 @@ def main():
     parser.add_argument("--seed", type=int, default=1, help="the first trial's")
     parser.add_argument("--trials", type=int, default=40, help="each takes about 2 minutes")
     parser.add_argument("--parallel", type=int, default=2, help="each wants 4 cores")
-    parser.add_argument("--engine", choices=["swap", "userfaultfd"], default="swap")
     parser.add_argument("--own-machine", action="store_true",
                         help="nothing else here matters, so its swap may stall and lose pages")
     parser.add_argument("--episodes", nargs="+", choices=EPISODES, metavar="NAME",
@@ -129,17 +141,17 @@ def main():
     parser.add_argument("--inside-loans", action="store_true", help=argparse.SUPPRESS)
     parser.add_argument("--inside", type=int, help=argparse.SUPPRESS)
     options = parser.parse_args()
-    engine = Engine(options.engine, options.own_machine)
 
     if (seed := options.inside) is not None:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-        episodes = [EPISODES[name] for name in options.episodes or ()] or schedule(seed)
-        wanted = programs.ALL if options.programs is None else map(PROGRAMS.get, options.programs)
-        wanted = list(dict.fromkeys([*wanted, *[programs.on_loan] * options.inside_loans]))
-        return report(seed, run_trial(seed, episodes, wanted, engine))
+        chosen = choose_programs(options, seed, options.inside_loans)
+        if not chosen and options.programs != []:
+            print("PROGRAMS ARE UNTESTED beyond the model: that needs --own-machine")
+        record = run_trial(seed, choose_episodes(options, seed), chosen, options.own_machine)
+        return report(seed, record)
     plan = plan_trials(options)
-    with ThreadPoolExecutor(1 if engine.swaps else options.parallel) as pool:
-        kept = list(pool.map(lambda trial: run_in_namespace(engine, *trial), plan.items()))
+    with ThreadPoolExecutor(options.parallel) as pool:
+        kept = list(pool.map(lambda trial: run_in_namespace(options, *trial), plan.items()))
     print(f"{sum(kept)} of {len(kept)} trials kept every promise")
     return all(kept)
 

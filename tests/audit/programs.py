@@ -42,12 +42,12 @@ def puppet(_seed):
 
 
 def walker(seed):
-    """Strides and random faults, which are read ahead of and sampled for."""
+    """Strides, which are read ahead of, and random faults."""
     return Job([PUPPET], f"pin grow {2 * LIMIT_MIB} stride {3 + seed % 60} wander check\n")
 
 
 def hazard(seed):
-    """Races with the evictor, and with the unwatching of a mapping."""
+    """Races with page-outs, and with the replacing of a mapping."""
     return Job([PROGRAMS / "hazards", HAZARDS[seed % len(HAZARDS)], LIMIT_MIB])
 
 
@@ -68,7 +68,7 @@ def real(seed):
 
 
 def pointers(_seed):
-    """Scattered pages, which are read ahead along an array of pointers and then rewritten."""
+    """Scattered pages, which are read along an array of pointers and then rewritten."""
     return Job([PROGRAMS / "hazards", "pages_behind_an_array_of_pointers", LIMIT_MIB])
 
 
@@ -77,7 +77,7 @@ def real_pointers(seed):
 
 
 def bare_forks(_seed):
-    """Forks without glibc, whose children are born frozen."""
+    """Forks without glibc, from several threads at once."""
     return Job([PROGRAMS / "hazards", "threads_make_bare_forks_at_once", LIMIT_MIB])
 
 

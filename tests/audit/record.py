@@ -27,7 +27,7 @@ class Run(NamedTuple):
     status: int | None  # None if it hung.
     last_words: str
     program: str = ""  # The function of programs.py that chose the command.
-    report: dict = {}  # The pager's.
+    report: dict = {}  # That of `spillway run --report`.
 
 
 class Refusal(NamedTuple):

@@ -7,7 +7,6 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple
 
 from harness import MIB, Cluster, Device, machine_swap, process, throttle, wait_until
 
@@ -42,30 +41,14 @@ def seconds_until(condition):
     return math.inf
 
 
-class Engine(NamedTuple):
-    name: str
-    own_machine: bool  # Nothing else on it matters.
-
-    @property
-    def swaps(self):
-        return self.name == "swap"
-
-    @property
-    def may_harm_pages(self):
-        """Any program of the machine can have pages in its swap."""
-        return self.own_machine or not self.swaps
-
-
 class Stage:
     """Two hosts a rack. One more lends nothing, so that its death harms no other volume."""
 
-    def __init__(self, cleanup, record, slab, local_loans, engine):
+    def __init__(self, cleanup, record, slab, local_loans, own_machine):
         self.record = record
-        self.engine = engine
+        self.own_machine = own_machine  # Any program of a machine can have pages in its swap.
         self.cluster = cleanup.enter_context(
-            Cluster(hosts=2 * RACKS + 1, racks=RACKS, lend=OFFER, slab=slab, engine=engine.name))
-        if engine.swaps:
-            cleanup.callback(machine_swap.turn_off)
+            Cluster(hosts=2 * RACKS + 1, racks=RACKS, lend=OFFER, slab=slab, engine="swap"))
         self.secret_file = self.cluster.directory / "secret"
         *self.hosts, self.outsider = self.cluster.hosts
         self.outsider.configure(lend=0)
@@ -114,8 +97,7 @@ class Stage:
         pids += [device.process.pid for device in self.devices if device.host in hosts]
         pids += [-loop.container.process.pid for loop in self.loops
                  if loop.host in hosts and loop.running]  # The whole process group.
-        if self.engine.swaps and self.engine.may_harm_pages and any(
-                loop.host in hosts for loop in self.loops):
+        if self.own_machine and any(loop.host in hosts for loop in self.loops):
             pids.append(machine_swap.server_pid())
 
         def send(number):

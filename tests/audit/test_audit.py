@@ -6,13 +6,16 @@ import pickle
 import re
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from audit.checker import failed_requests, late_runs, violations, wrong_reads
 from audit.record import GARBAGE, ZEROS, Outage, Record, Refusal, Request
-from harness import BUILD, ROOT
+from harness import BUILD, ROOT, machine_swap
 from harness.checks import give_up
+from swap.guests import run_checks
 
 # For each of sim/planted's bugs that is tried here: what it breaks, and the episodes that show it.
 PLANTED_BUGS = {
@@ -23,11 +26,13 @@ PLANTED_BUGS = {
 }
 
 
-def audit(*options, program="spillway", engine="userfaultfd"):
+def audit(*options, program="spillway"):
+    """A test that gives it programs must be marked `swap`."""
     if os.geteuid() != 0:
         give_up("THE AUDIT DID NOT RUN: it needs root, for network namespaces and paging")
-    environment = {**os.environ, "PYTHONPATH": f"{ROOT}/tests:{ROOT}", "SPILLWAY_PROGRAM": program}
-    command = [sys.executable, "-m", "audit", "--trials=1", f"--engine={engine}", *options]
+    environment = {**os.environ, "PYTHONPATH": f"{ROOT}/tests:{ROOT}", "SPILLWAY_PROGRAM": program,
+                   machine_swap.LOCK_IS_HELD: "1"}
+    command = [sys.executable, "-m", "audit", "--trials=1", *options]
     result = subprocess.run(command, text=True, env=environment, stdout=subprocess.PIPE,
                             stderr=subprocess.STDOUT)
     print(result.stdout)
@@ -36,11 +41,26 @@ def audit(*options, program="spillway", engine="userfaultfd"):
 
 @pytest.mark.swap
 @pytest.mark.alone
-def test_no_promise_is_broken_within_the_fault_model_or_beyond_it():
+def test_no_promise_is_broken_within_the_fault_model():
     programs = ("--programs", "puppet", "model")  # All of them would take minutes on two cores.
-    assert audit(*programs, "--episodes", "kill_rack", "flap", "reclaim_from_the_silent",
-                 "kill_the_only_rack_in_reach", "reclaim_after_power_cut").returncode == 0
-    assert audit(*programs, "--episodes", "kill_many").returncode == 0
+    result = audit(*programs, "--episodes", "kill_rack", "flap", "reclaim_from_the_silent",
+                   "kill_the_only_rack_in_reach", "reclaim_after_power_cut")
+    assert result.returncode == 0
+    struck = re.search(r"paged through a fault: {(.*?)}", result.stdout)[1]
+    assert "puppet" in struck and "model" in struck
+
+
+@pytest.mark.alone
+def test_no_promise_to_a_device_is_broken_beyond_the_fault_model():
+    assert audit("--programs", "--episodes", "kill_many").returncode == 0
+
+
+@pytest.mark.guest
+def test_no_promise_to_a_program_is_broken_by_what_only_a_guest_may_suffer():
+    """The audit neither pauses this machine's swap server nor loses the pages in its swap."""
+    scene = Path(__file__).with_name("paging_host.sh")
+    cluster = ["--hosts", 6, "--racks", 6, "--set", 'engine="swap"']
+    assert run_checks(scene, "check_paging_host", "6.12", ["ublk"], cluster=cluster) == 0
 
 
 @pytest.mark.swap
@@ -61,13 +81,16 @@ def test_a_called_loan_is_back_in_time_though_its_program_runs_on():
 
 @pytest.mark.swap
 @pytest.mark.long
-@pytest.mark.timeout(3000)
+@pytest.mark.timeout(6000)
 @pytest.mark.xfail(reason="bug 140: programs that rewrite their memory outlast 180 s",
                    raises=TimeoutError, strict=False)
 def test_no_promise_is_broken_in_four_clusters_that_share_a_disk():
-    result = audit("--seed=42101", "--trials=8", "--parallel=4")
-    assert len(re.findall(r"^seed \d+: ", result.stdout, re.MULTILINE)) == 9
-    broken = re.findall(r"^seed (\d+): BROKEN", result.stdout, re.MULTILINE)
+    """One cluster at a time has programs. The other three have only devices."""
+    with ThreadPoolExecutor() as pool:
+        others = pool.submit(audit, "--seed=42201", "--trials=18", "--parallel=3", "--programs")
+        verdicts = audit("--seed=42101", "--trials=8", "--parallel=1").stdout + others.result().stdout
+    assert len(re.findall(r"^seed \d+: ", verdicts, re.MULTILINE)) == 9 + 18
+    broken = re.findall(r"^seed (\d+): BROKEN", verdicts, re.MULTILINE)
     for seed in broken:
         record = pickle.loads((BUILD / f"audit-spillway-{seed}.pickle").read_bytes())
         assert violations(record) == sorted(late_runs(record))
@@ -75,7 +98,6 @@ def test_no_promise_is_broken_in_four_clusters_that_share_a_disk():
         raise TimeoutError(f"programs were late with seeds {broken}")
 
 
-@pytest.mark.swap
 @pytest.mark.planted
 @pytest.mark.parametrize("bug", PLANTED_BUGS)
 def test_a_planted_bug_is_caught(bug):

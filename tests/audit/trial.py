@@ -1,7 +1,6 @@
 """One cluster's life under load and faults. The seed fixes the schedule, though not the races."""
 
 import contextlib
-import itertools
 import math
 import random
 import threading
@@ -32,19 +31,13 @@ def cut_power_to_a_borrower(stage):
     return watcher
 
 
-def start_programs(stage, seed, wanted, beyond_model):
-    if beyond_model and not stage.engine.may_harm_pages:
-        return print("PROGRAMS ARE UNTESTED beyond the model: on swap that needs --own-machine")
-    chosen = [each for each in wanted if each in programs.FIT_FOR_LOSS or not beyond_model]
-    hosts = stage.hosts[len(stage.devices):]
-    if stage.engine.swaps:  # A machine has one swap.
-        hosts = itertools.repeat(stage.local_lender or hosts[0])
-    for program, host in zip(chosen, hosts):
-        host = stage.local_lender if program in programs.OPTIONAL else host
-        wrapper = stage.network.wrapper(host)
-        stage.loops.append(programs.ProgramLoop(program, host, wrapper, 1000 * seed, stage.record))
-    if chosen and stage.engine.swaps:
-        wait_until(lambda: any(machine_swap.areas().values()), "pages are in swap")
+def start_programs(stage, seed, chosen):
+    """They are all on one host, since a machine has one swap."""
+    host = stage.local_lender or stage.hosts[len(stage.devices)]
+    wrapper = stage.network.wrapper(host)
+    stage.loops += [programs.ProgramLoop(program, host, wrapper, 1000 * seed, stage.record)
+                    for program in chosen]
+    wait_until(lambda: any(machine_swap.areas().values()), "pages are in swap")
 
 
 def strike(stage, episode, seed):
@@ -81,15 +74,17 @@ def note_crashes(stage):
     record.crashes += [(time.monotonic(), crash) for crash in found]
 
 
-def run_trial(seed, episodes, wanted_programs, engine):
-    """Returns the Record. The caller must be alone in a network namespace."""
+def run_trial(seed, episodes, chosen_programs, own_machine):
+    """Returns the Record. The caller must be alone in a network namespace, and with any programs
+    it must have reserved the machine's swap."""
     record = Record(time.monotonic())
     with contextlib.ExitStack() as cleanup:
-        stage = Stage(cleanup, record, SLABS[seed // 2 % len(SLABS)], engine=engine,
-                      local_loans=any(each in programs.OPTIONAL for each in wanted_programs))
+        stage = Stage(cleanup, record, SLABS[seed // 2 % len(SLABS)], own_machine=own_machine,
+                      local_loans=any(each in programs.OPTIONAL for each in chosen_programs))
         clients = [Client(device, f"{seed} {device.host}") for device in stage.devices]
-        beyond_model = any(episode in BEYOND_MODEL for episode in episodes)
-        start_programs(stage, seed, wanted_programs, beyond_model)
+        if chosen_programs:
+            cleanup.callback(machine_swap.turn_off)
+            start_programs(stage, seed, chosen_programs)
         for client in clients:
             client.wait_until_filled()
         watcher = cut_power_to_a_borrower(stage)

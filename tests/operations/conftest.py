@@ -9,8 +9,11 @@ from harness.repeat import Repeat
 
 
 @pytest.fixture
-def start_puppet(cleanup, machine_can_page):
-    """Takes a host. Gives a container and its puppet, which holds 64 MiB under a limit of 32."""
+def start_puppet(cleanup):
+    """Takes a host. Gives a container and its puppet, which holds 64 MiB under a limit of 32.
+
+    The test must be marked `swap`. A machine has one swap, so only one of its hosts can have puppets.
+    """
 
     def start(host):
         container = cleanup.enter_context(Container(host, 32 * MIB, [PUPPET]))

@@ -54,6 +54,7 @@ def reboot_records(host, disk="same", **changes):
         path.write_text(json.dumps({**json.loads(path.read_text()), "boot": "earlier", **changes}))
 
 
+@pytest.mark.swap
 @pytest.mark.parametrize("protection", ["2", "2+1"])
 def test_all_donors_may_be_killed_and_restarted_again_and_again_under_load(
         start_cluster, start_device, start_puppet, verified_traffic, protection):
@@ -325,7 +326,7 @@ def test_slabs_are_freed_though_a_stalled_agents_socket_had_no_room_for_their_do
     cluster[0].status()
     cluster[0].pause()
     with connection_to_agent(device, cluster[0]) as connection, pytest.raises(BlockingIOError):
-        for _ in range(100_000):  # As a pager does whose needs keep changing.
+        for _ in range(100_000):  # As a borrower does whose needs keep changing.
             connection.send(b'{"type":"loan","loan_wanted_bytes":0,"loan_bytes":0,"loan_used_bytes":0}\n',
                             socket.MSG_DONTWAIT)
     device.fill()

@@ -112,7 +112,8 @@ def test_donors_that_all_drain_at_once_and_then_stop_lose_nothing(start_cluster,
     assert_same(device.read(), data)
 
 
-def test_a_job_may_start_while_its_agent_restarts(start_cluster, machine_can_page):
+@pytest.mark.swap
+def test_a_job_may_start_while_its_agent_restarts(start_cluster):
     host = start_cluster(hosts=1)[0]
     host.kill()
     with Container(host, 32 * MIB, ["true"]) as container:
@@ -155,10 +156,11 @@ def repeat_program(host, name):
     return Repeat(run)
 
 
-def has_pages_on_donors(host):
-    return any(borrower["remote_bytes"] for borrower in host.status()["borrowers"])
+def spills_beside_the_puppet(host):
+    return any(each["swapped_bytes"] for each in host.status()["containers"] if each["name"] != "puppet")
 
 
+@pytest.mark.swap
 @pytest.mark.parametrize("restart, program", [(restart_after_a_drain, "redis"),
                                               (restart_and_wait_for_repair, "sqlite")])
 def test_a_rolling_restart_loses_nothing(start_cluster, start_device, start_puppet, verified_traffic,
@@ -168,9 +170,9 @@ def test_a_rolling_restart_loses_nothing(start_cluster, start_device, start_pupp
     data = device.fill()
     _, puppet = start_puppet(cluster[1])
     paging = Repeat(lambda: puppet.do("check", "write"))
-    with repeat_program(cluster[2], program), verified_traffic(device), paging:
+    with repeat_program(cluster[1], program), verified_traffic(device), paging:
         for host in cluster.hosts:
-            wait_until(lambda: has_pages_on_donors(cluster[2]), f"{program} spills", 120)
+            wait_until(lambda: spills_beside_the_puppet(cluster[1]), f"{program} spills", 120)
             restart(cluster, host)
     puppet.do("check")
     assert_same(device.read()[REWRITTEN:], data[REWRITTEN:])
@@ -220,14 +222,15 @@ def set_secrets(cluster, hosts, *secrets):
         host.command("reload")
 
 
-def test_the_secret_is_rotated_under_running_pagers(start_cluster, start_device, start_puppet,
+@pytest.mark.swap
+def test_the_secret_is_rotated_under_paged_programs(start_cluster, start_device, start_puppet,
                                                     verified_traffic):
     cluster = start_cluster(hosts=5, slab="4M")
     old, new = (cluster.directory / "secret").read_text().strip(), os.urandom(32).hex()
     [old_print] = cluster[0].status()["secrets"]
     device = start_device(cluster[1], 16 * MIB)
     data = device.fill()
-    container, puppet = start_puppet(cluster[0])
+    _, puppet = start_puppet(cluster[0])
     with verified_traffic(device), Repeat(lambda: puppet.do("check", "write")) as paging:
         for secrets in [(old, new), (new, old), (new,)]:
             for some in (cluster[:2], cluster[2:]):  # The hosts disagree for a while.
@@ -239,7 +242,7 @@ def test_the_secret_is_rotated_under_running_pagers(start_cluster, start_device,
             restart_after_a_drain(cluster, host)
     puppet.do("check")
     assert_same(device.read()[REWRITTEN:], data[REWRITTEN:])
-    assert container.borrowed("failed_handshakes") == device.status()["failed_handshakes"] == 0
+    assert cluster[0].borrowed("failed_handshakes") == device.status()["failed_handshakes"] == 0
 
 
 def test_a_host_that_missed_a_rotation_is_shut_out_told_so_and_recovers(start_cluster, start_device):

@@ -3,10 +3,13 @@
 import json
 import re
 import subprocess
+import time
+from pathlib import Path
 
+import pytest
 import yaml
 
-from harness import MIB, PAGE, ROOT, wait_until
+from harness import MIB, PAGE, ROOT, machine_swap, wait_until
 from harness.container import Container
 from harness.prometheus import SHIPPED, Prometheus
 from harness.puppet import PUPPET, Puppet
@@ -49,29 +52,45 @@ def test_each_alert_is_tested_and_explained():
         assert alert["annotations"]["runbook"] == f"docs/alerts.md#{alert['alert'].lower()}"
 
 
-def test_a_hosts_totals_are_true_and_outlive_its_borrowers(cleanup, start_cluster, machine_can_page):
+def pages_the_kernel_has_read():
+    return int(re.search(r"^pswpin (.*)", Path("/proc/vmstat").read_text(), re.MULTILINE)[1])
+
+
+@pytest.mark.swap
+def test_a_hosts_totals_are_true_and_outlive_its_borrowers(cleanup, start_cluster):
     cluster = start_cluster(hosts=3, slab="4M")
     host = cluster[0]
     promtool("check", "metrics", text=host.metrics())
     awkward = cluster.directory / 'a "name\\\né'
     awkward.symlink_to(PUPPET)
+    at_first = pages_the_kernel_has_read()
     container = cleanup.enter_context(Container(host, 32 * MIB, [awkward]))
     puppet = Puppet(container.process)
-    assert not re.search(r"^spillway_volume", host.metrics(), re.MULTILINE), "it has not spilled"
+    assert not re.search(r"^spillway_container_", host.metrics(), re.MULTILINE), "it has not spilled"
     puppet.do("grow 64", "check")
+    wait_until(lambda: re.search(r"^spillway_container_", host.metrics(), re.MULTILINE), "it has series")
     assert re.search(r"^spillway_volume", host.metrics(), re.MULTILINE)
     promtool("check", "metrics", text=host.metrics())
 
-    counted = sample(host, "spillway_host_fault_wait_seconds_count")
+    def count_if_true():
+        counted = sample(host, "spillway_host_pages_in_total")
+        return counted == pages_the_kernel_has_read() - at_first and counted
+
+    counted = wait_until(count_if_true, "the agent has counted what the kernel has")
     host.restart()  # The new agent must count neither more nor less than the rest.
-    wait_until(lambda: host.status()["borrowers"], "the pager is back")
+    wait_until(lambda: len(host.status()["borrowers"]) == len(machine_swap.areas()), "the areas are back")
+    at_restart = pages_the_kernel_has_read()
+    began = time.monotonic()
     puppet.do("check")
-    report = container.finish().report
-    wait_until(lambda: not host.status()["borrowers"], "the pager has gone")
-    assert 0 < counted == report["faults"] - sample(host, "spillway_host_fault_wait_seconds_count")
-    assert 32 * MIB <= PAGE * sample(host, "spillway_host_pages_in_total") <= report["paged_in_bytes"]
-    waited = sample(host, "spillway_host_fault_wait_seconds_sum")
-    assert 0 < waited < report["fault_wait_us"]["total"] / 1e6
+    assert container.finish().status == 0
+    machine_swap.turn_off()
+    wait_until(lambda: not host.status()["borrowers"], "the areas have gone")
+    at_last = pages_the_kernel_has_read()
+    pages = sample(host, "spillway_host_pages_in_total")
+    assert 32 * MIB // PAGE <= at_last - at_restart <= pages <= at_last - at_first - counted
+    waits = sample(host, "spillway_host_fault_wait_seconds_count")
+    assert 0 < waits <= pages
+    assert 0 < sample(host, "spillway_host_fault_wait_seconds_sum") / waits < time.monotonic() - began
 
 
 def test_prometheus_finds_the_cluster_serves_the_dashboard_and_raises_an_alert(
@@ -107,8 +126,10 @@ def test_prometheus_finds_the_cluster_serves_the_dashboard_and_raises_an_alert(
     assert "needed pages that were lost" in cluster[0].log.read_text()
 
 
-def test_received_bytes_include_a_pagers_direct_reads(start_cluster, start_puppet):
-    container, puppet = start_puppet(start_cluster(hosts=3, slab="4M")[0])
+@pytest.mark.swap
+def test_received_bytes_include_the_pages_that_came_in(start_cluster, start_puppet):
+    host = start_cluster(hosts=3, slab="4M")[0]
+    _, puppet = start_puppet(host)
     puppet.do("check")
-    paged_in = container.borrowed("pages_in") * PAGE
-    assert container.borrowed("received_bytes") >= paged_in > 16 * MIB
+    paged_in = host.borrowed("pages_in") * PAGE
+    assert host.borrowed("received_bytes") >= paged_in > 16 * MIB

@@ -54,10 +54,11 @@ def test_a_running_volume_follows_hosts_that_join_and_leave(cleanup, start_clust
     assert [host.config.read_text() for host in cluster[:2]] == configs
 
 
+@pytest.mark.swap
 def test_paging_goes_on_while_serf_is_down(cleanup, start_cluster, start_puppet):
     cluster = start_cluster(hosts=4, slab="4M", serf=True)
     serfs = [cleanup.enter_context(Serf(host)) for host in cluster.hosts]
-    before = start_puppet(cluster[0])
+    _, before = start_puppet(cluster[0])
     for serf in serfs:
         serf.kill()
     wait_for_staleness(cluster[0], True)
@@ -65,12 +66,12 @@ def test_paging_goes_on_while_serf_is_down(cleanup, start_cluster, start_puppet)
 
     cluster[0].restart()
     assert (cluster[0].status()["rack"], cluster[0].status()["peers"]) == ("rack0", 4)
-    during = start_puppet(cluster[0])
+    _, during = start_puppet(cluster[0])
     cluster.fullest_donor().restart()
-    for container, puppet in (before, during):
+    for puppet in (before, during):
         puppet.do("check", "write", "check")
-        wait_until(lambda: container.borrowed() > 0 and not container.borrowed("degraded_bytes")
-                   and not container.borrowed("disk_bytes"), "its pages are protected on donors")
+        wait_until(lambda: cluster[0].borrowed() > 0 and not cluster[0].borrowed("degraded_bytes")
+                   and not cluster[0].borrowed("disk_bytes"), "its pages are protected on donors")
 
     serfs[0].start()  # Alone, it knows nobody. That must not empty the list.
     wait_for_staleness(cluster[0], False)

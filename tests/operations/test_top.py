@@ -18,13 +18,15 @@ def start_top(cleanup):
     return start
 
 
-def test_it_follows_a_pager_through_a_failure_and_its_repair(start_cluster, start_puppet, start_top):
+@pytest.mark.swap
+def test_it_follows_a_container_through_a_failure_and_its_repair(start_cluster, start_puppet, start_top):
     cluster = start_cluster(hosts=4, slab="4M", repair_rate="32M")
     top = start_top(cluster[0])
     top.expect(r"^host0 +rack0 +lending")
     _, puppet = start_puppet(cluster[0])
     with Repeat(lambda: puppet.do("check")):
-        top.expect(r"^puppet +host0 +protected +\d+\.\dM +0 +0 +[1-9]\d* +<\d+[um]s")
+        top.expect(r"^puppet +host0 +spilling +32\.0M +\d+\.\dM +\d+\.\dM +[1-9]")
+        top.expect(r"^swap-\d +host0 +protected +\d+\.\dM +0 +0 +[1-9]\d* +<\d+[um]s")
         top.expect(r"^faults +[1-9]\d*/s, waiting p50 <\d+[um]s")
     assert "host1" not in top.text()
 
@@ -34,7 +36,7 @@ def test_it_follows_a_pager_through_a_failure_and_its_repair(start_cluster, star
     top.expect(rf"^{donor} +rack\d +lending +{donor.lent_bytes() / MIB:.1f}M +256\.0M")
     donor.kill()
     top.expect(rf"(?s)3 of 4 hosts answer.*^DONOR[^\n]*\n{donor} +refuses connections")
-    top.expect(r"(?s)MiB degraded, 0 B lost, repairing [1-9].*^puppet +host0 +repairing")
+    top.expect(r"(?s)MiB degraded, 0 B lost, repairing [1-9].*^swap-\d +host0 +repairing")
     top.press("q")
     assert top.process.wait(10) == 0 and top.is_as_it_was()
 

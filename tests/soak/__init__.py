@@ -1,1 +1,1 @@
-"""Self-checking programs at random, under either engine, while things are killed and paused."""
+"""Self-checking programs at random, while things are killed and paused."""

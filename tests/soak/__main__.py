@@ -5,8 +5,8 @@
 A run fails if its program does, if it hangs, if a page is lost, or if `run` logs an error or a kill.
 The log of each failure is kept, with the command and the harms done to it.
 
-Under the pager each lane has a cluster of its own. A machine has one swap, so under the swap engine
-the lanes share a host, and a donor is killed only once the repair after the last one has ended.
+A machine has one swap, so the lanes share a host, and a donor is killed only once the repair after
+the last one has ended.
 """
 
 import argparse
@@ -27,9 +27,7 @@ from pathlib import Path
 from harness import MIB, Cluster, machine_swap, wait_until
 from harness.container import Container
 from harness.memory_testers import TOOLS, WITHOUT_LOCKING
-from harness.puppet import PROGRAMS
-
-from .hazards import hazards_for
+from harness.puppet import PROGRAMS, hazard_names
 
 REPAIR_SECONDS = 30
 HUNG_AFTER_SECONDS = 180
@@ -61,13 +59,10 @@ DISTURBED_BY_STOPS = ("waits_are_not_interrupted", "blocking_writes_are_whole", 
 class Hosts:
     """A host for containers, and its donors."""
 
-    def __init__(self, cleanup, engine):
-        self.swaps = engine == "swap"
-        if self.swaps:
-            cleanup.enter_context(machine_swap.reserved())
-        cluster = cleanup.enter_context(Cluster(hosts=5, lend="1G", slab="4M", engine=engine))
-        if self.swaps:
-            cleanup.callback(machine_swap.turn_off)
+    def __init__(self, cleanup):
+        cleanup.enter_context(machine_swap.reserved())
+        cluster = cleanup.enter_context(Cluster(hosts=5, lend="1G", slab="4M", engine="swap"))
+        cleanup.callback(machine_swap.turn_off)
         self.home, *self.donors = cluster.hosts
         self.harming_a_donor = threading.Lock()
 
@@ -75,13 +70,11 @@ class Hosts:
         return all(area["responsive"] and not area["degraded_bytes"]
                    for area in self.home.status()["borrowers"])
 
-    def has_lost_pages(self, report):
-        if self.swaps:
-            return any(area["lost_bytes"] for area in self.home.status()["borrowers"])
-        return report["lost_pages"] != 0
+    def has_lost_pages(self):
+        return self.home.borrowed("lost_bytes") + self.home.status()["totals"]["pages_lost"] != 0
 
 
-def pick_command(draws, limit_mib, engine, only):
+def pick_command(draws, limit_mib, only):
     kind = "hazard" if only else draws.choices(["model", "hazard", "tool"], [3, 12, 1])[0]
     linkage = draws.choice(["", "", "_static"])
     if kind == "model":
@@ -89,7 +82,7 @@ def pick_command(draws, limit_mib, engine, only):
         return kind, [PROGRAMS / f"model{linkage}", draws.randrange(10**9), 3 * limit_mib, threads,
                       6000 // threads]
     if kind == "hazard":
-        names = [name for name in hazards_for(engine) if only in name]
+        names = [name for name in hazard_names() if only in name]
         return kind, [PROGRAMS / f"hazards{linkage}", draws.choice(names), limit_mib]
     return kind, f"{WITHOUT_LOCKING} {draws.choice(list(TOOLS.values()))}".split()
 
@@ -101,7 +94,7 @@ class Harms:
         self._draws = draws
         self._hosts = hosts
         self._container = container
-        self._may_pause_server = hosts.swaps and own_machine
+        self._may_pause_server = own_machine
 
     def pick(self, command):
         """An endless supply. Only one donor is killed, which two copies must survive."""
@@ -139,8 +132,7 @@ class Harms:
 
     def kill_a_donor(self):
         with self._hosts.harming_a_donor:
-            if self._hosts.swaps:
-                wait_until(self._hosts.is_whole, "protection is whole", REPAIR_SECONDS)
+            wait_until(self._hosts.is_whole, "protection is whole", REPAIR_SECONDS)
             self._draws.choice(self._hosts.donors).restart()
 
     def _pause_briefly(self, pids):
@@ -169,7 +161,7 @@ def run_once(draws, hosts, limit_mib, command, own_machine):
                 harm()
                 done[harm.__name__] += 1
         outcome = container.finish()
-    if outcome.status != 0 or COMPLAINT.search(outcome.log) or hosts.has_lost_pages(outcome.report):
+    if outcome.status != 0 or COMPLAINT.search(outcome.log) or hosts.has_lost_pages():
         return done, f"status {outcome.status}\n{outcome.report}\n{outcome.log}"
     done["pages in"] = outcome.report["paged_in_bytes"] // 4096
     return done, None
@@ -180,7 +172,7 @@ def run_lane(hosts, until, seed, options):
     for number in itertools.takewhile(lambda _: time.time() < until, itertools.count()):
         draws = random.Random(f"{seed}/{number}")
         limit_mib = draws.choice([48, 64])
-        kind, command = pick_command(draws, limit_mib, options.engine, options.only)
+        kind, command = pick_command(draws, limit_mib, options.only)
         harms, trouble = run_once(draws, hosts, limit_mib, command, options.own_machine)
         totals += harms + collections.Counter({f"{kind} runs": 1, "failures": bool(trouble)})
         if trouble:
@@ -195,7 +187,6 @@ def main():
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--minutes", type=float, default=10)
     parser.add_argument("--lanes", type=int, default=2, help="runs at once")
-    parser.add_argument("--engine", choices=["swap", "userfaultfd"], default="swap")
     parser.add_argument("--own-machine", action="store_true",
                         help="nothing else here matters, so the swap server may be paused too")
     parser.add_argument("--keep", type=Path, required=True, help="a folder for the failures' logs")
@@ -205,12 +196,11 @@ def main():
     options = parser.parse_args()
     print(f"--seed {options.seed}", flush=True)
     options.keep.mkdir(parents=True, exist_ok=True)
-    until = time.time() + 60 * options.minutes
     with contextlib.ExitStack() as cleanup:
-        clusters = 1 if options.engine == "swap" else options.lanes
-        hosts = [Hosts(cleanup, options.engine) for _ in range(clusters)]
+        hosts = Hosts(cleanup)
+        until = time.time() + 60 * options.minutes
         pool = cleanup.enter_context(ThreadPoolExecutor(options.lanes))
-        lanes = [pool.submit(run_lane, hosts[lane % clusters], until, options.seed + lane, options)
+        lanes = [pool.submit(run_lane, hosts, until, options.seed + lane, options)
                  for lane in range(options.lanes)]
     totals = sum((lane.result() for lane in lanes), collections.Counter())
     print(dict(sorted(totals.items())))
