@@ -27,13 +27,12 @@ def furnish(root, deb):
 def main():
     parser = argparse.ArgumentParser(prog="python3 -m kubernetes", description=summary)
     parser.add_argument("--cgroup-driver", choices=["systemd", "cgroupfs"], default="systemd")
-    parser.add_argument("--engine", choices=["swap", "userfaultfd"], default="swap")
     parser.add_argument("checks", nargs="*", help="functions of guest/checks.py (default: all)")
     options = parser.parse_args()
     [deb] = ROOT.glob("build/deb/spillway_*.deb")
-    command = ["cd /root; python3 -u guest/checks.py", options.cgroup_driver, options.engine, *options.checks]
+    command = ["cd /root; python3 -u guest/checks.py", options.cgroup_driver, *options.checks]
     return run_in_debian(PACKAGES, lambda root: furnish(root, deb), " ".join(command),
-                         seconds=3600, memory="6G", kernel="6.12" if options.engine == "swap" else "7.x")
+                         seconds=3600, memory="6G")
 
 
 sys.exit(main())

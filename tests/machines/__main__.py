@@ -25,7 +25,6 @@ def parse():
     each = command("serve", "run and watch the agent",
                    rack=str, listen=str, secret_file=Path, disk=Path, lend=str)
     each.add_argument("--peers", nargs="+", required=True, metavar="ADDRESS:PORT")
-    each.add_argument("--engine", choices=["swap", "userfaultfd"], default="swap")
     each.add_argument("--set", action="append", default=[], metavar="LINE",
                       help="for agent.toml, such as modelled=true or 'protection=\"4+2\"'")
     command("load", "run checked devices and programs", until=float, seed=str)

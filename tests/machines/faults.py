@@ -156,7 +156,7 @@ def disturb(book, options):
     draws = random.Random(f"{options.seed} {book.directory.name}")
     while book.now() + (gap := draws.expovariate(1 / options.mean_gap)) < options.until:
         time.sleep(gap)
-        choices = SWAP_DISTURBANCES if book.swaps() and machine_swap.areas() else DISTURBANCES
+        choices = SWAP_DISTURBANCES if machine_swap.areas() else DISTURBANCES
         fault, seconds = draws.choice(choices), draws.uniform(0, draws.choice((1, 6, 25)))
         with contextlib.suppress(RuntimeError):  # The agent was down, and could not be asked.
             strike(book, fault, seconds)

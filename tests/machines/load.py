@@ -48,10 +48,8 @@ def note_refusal(book, began, last_words):
 
 def run_program(book, draws):
     name, (command, script, limit, expected) = draw_program(draws)
-    protection, began = draws.choice(PROTECTIONS), book.now()
-    if book.swaps():
-        protection = None  # It is the host's.
-    with Container(book.host(), limit, command, protection) as container:
+    began = book.now()
+    with Container(book.host(), limit, command) as container:
         status, output, report = None, "", {}
         with contextlib.suppress(subprocess.TimeoutExpired):
             output, _ = container.process.communicate(script, PATIENCE_SECONDS)
@@ -61,8 +59,8 @@ def run_program(book, draws):
         return note_refusal(book, began, log)
     if status == 0 and expected not in (None, output):
         status, log = 1, log + f"wrong data: {output!r} instead of {expected!r}"
-    book.keep_log(f"{name}, {protection}, from {began:.0f}", log)
-    book.note("run", name=name, command=" ".join(map(str, command)), protection=protection,
+    book.keep_log(f"{name}, from {began:.0f}", log)
+    book.note("run", name=name, command=" ".join(map(str, command)),
               began=began, status=status, last_words=output[-100:] + log[-1500:] if status else "",
               paged_in=report.get("paged_in_bytes") or 0,
               paged_out=report.get("paged_out_bytes") or 0)

@@ -33,9 +33,6 @@ class Logbook:
     def latest(self, kind):
         return [event for event in read_events(self.directory) if event["kind"] == kind][-1]
 
-    def swaps(self):
-        return self.latest("boot")["engine"] == "swap"
-
     def note(self, kind, **details):
         line = json.dumps({"time": self.now(), "kind": kind, **details}) + "\n"
         with (self.directory / "events").open("ab", buffering=0) as events:

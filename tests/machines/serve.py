@@ -17,7 +17,7 @@ def configure(book, options):
     settings = {"host": book.directory.name, "rack": options.rack, "listen": options.listen,
                 "secret_file": str(options.secret_file), "disk_directory": str(options.disk),
                 "lend": options.lend, "socket": "agent.sock", "pid_file": "agent.pid",
-                "engine": options.engine}
+                "engine": "swap"}
     peers = ", ".join(f'{{ address = "{address}" }}' for address in options.peers)
     lines = [to_toml(settings), *options.set, f"peers = [{peers}]\n"]
     (book.directory / "agent.toml").write_text("\n".join(lines))
@@ -53,8 +53,7 @@ def sample(book, host):
 
 def serve(book, options):
     configure(book, options)
-    book.note("boot", rack=options.rack, disk=str(options.disk), lend=options.lend,
-              engine=options.engine)
+    book.note("boot", rack=options.rack, disk=str(options.disk), lend=options.lend)
     host = book.host()
     while True:
         host.restart()

@@ -33,14 +33,14 @@ def counters(host):
     status = host.status()
     volume = {key: sum(each[key] for each in status["borrowers"])
               for key in ("pages_out", "pages_in", "hedged_reads", "rerouted_writes")}
-    [pager] = {each["pid"] for each in status["borrowers"]}  # Or the swap server.
+    [server] = {each["pid"] for each in status["borrowers"]}
     ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
     return {"seconds": time.monotonic(),
             "out_mib": volume["pages_out"] * PAGE / MIB, "in_mib": volume["pages_in"] * PAGE / MIB,
             "served_mib": (status["read_bytes"] + status["written_bytes"]) / MIB,
             "hedged_reads": volume["hedged_reads"], "rerouted_writes": volume["rerouted_writes"],
             "agent_cores": process.cpu_seconds(host.pid),
-            "pager_cores": process.cpu_seconds(pager),
+            "server_cores": process.cpu_seconds(server),
             "busy_cores": (sum(ticks) - ticks[3] - ticks[4]) / 100}
 
 

@@ -53,7 +53,7 @@ def outages(machine):
 
 
 def swap_violations(machine):
-    """No donor knows a container of the swap engine, so P5 weighs what its host's areas store."""
+    """No donor knows a container, so P5 weighs what its host's areas store."""
     samples = [(status["time"], status["swap"]) for status in machine.events["status"]
                if "swap" in status]
     times = [time for time, _ in samples]

@@ -11,7 +11,7 @@ from harness.oci import make_root
 
 from . import __doc__ as summary
 
-PACKAGES = ["crun", "docker.io", "jq", "podman"]
+PACKAGES = ["crun", "docker.io", "jq", "libnbd-bin", "podman"]
 GUEST = Path(__file__).with_name("guest.sh")
 
 

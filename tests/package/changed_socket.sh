@@ -3,7 +3,7 @@
 
 # stop_after_restart_with SOCKET [FIRST SOCKET]
 stop_after_restart_with() {
-  start_host swap
+  start_host
   if (($# > 1)); then
     systemctl stop spillway
     sed --in-place "1i socket = \"$2\"" "$config"

@@ -1,13 +1,13 @@
 # shellcheck shell=bash
 # Follows under_systemd.sh.
 
-# sizes_hold_after ENGINE COMMAND...
+# sizes_hold_after COMMAND...
 sizes_hold_after() {
-  start_host "$1"
+  start_host
   start systemd-run --quiet --scope spillway run --memory 64M --total 100M -- puppet
   tell grow 72
   (($(ask out) > 0)) || fail "nothing is paged"
-  "${@:2}"
+  "$@"
   sleep 2
   tell check
   if [ "$(ask grow 200)" = ok ]; then
@@ -18,7 +18,7 @@ sizes_hold_after() {
 
 # A scope as a login session is: `run` shares it with a shell.
 callers_limits_hold_beside_other_processes() {
-  start_host swap
+  start_host
   start systemd-run --quiet --scope --unit session --property MemoryMax=500M --property MemorySwapMax=400M \
     --property CPUQuota=150% --property TasksMax=99 --property IPAddressDeny=any \
     sh -c 'spillway run --memory 64M --total 100M -- puppet; true'
@@ -38,7 +38,7 @@ callers_limits_hold_beside_other_processes() {
 }
 
 service_can_be_reloaded() {
-  start_host swap
+  start_host
   start systemd-run --quiet --pipe --unit job --property ExecReload=/bin/true spillway run --memory 64M -- puppet
   if ! systemctl reload job; then
     [[ $(systemctl show --property ExecReload job) == *status=219* ]] || fail "the reload failed in another way"
@@ -48,7 +48,7 @@ service_can_be_reloaded() {
 }
 
 job_counts_towards_its_callers_unit() {
-  start_host swap
+  start_host
   start systemd-run --quiet --scope --unit session sh -c 'spillway run --memory 128M -- puppet; true'
   tell grow 100
   local charged

@@ -4,7 +4,7 @@
 job=/sys/fs/cgroup/spillway.slice/job.scope
 
 start_paged_unit() {
-  start_host swap
+  start_host
   echo 'attach_under = "/sys/fs/cgroup/spillway.slice"' >>/etc/spillway/agent.toml
   systemctl restart spillway
   start systemd-run --quiet --scope --unit job --slice spillway.slice --property MemoryMax=32M puppet

@@ -3,7 +3,7 @@
 
 # service_outlives_a_reload NAME
 service_outlives_a_reload() {
-  start_host swap
+  start_host
   echo 'attach_under = "/sys/fs/cgroup/spillway.slice"' >>"$config"
   systemctl restart spillway
   start systemd-run --quiet --pipe --unit "$1" --slice spillway.slice --property MemoryMax=16M puppet

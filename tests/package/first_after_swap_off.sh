@@ -3,7 +3,7 @@
 
 # next_container_is_paged_after COMMAND...: it outgrows its limit after a third of a second. It is a race, so this tries often.
 next_container_is_paged_after() {
-  start_host swap
+  start_host
   echo 'attach_under = "/sys/fs/cgroup/spillway.slice"' >>"$config"
   systemctl restart spillway
   local answer had_swap

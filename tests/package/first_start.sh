@@ -2,7 +2,7 @@
 # Follows under_systemd.sh.
 
 swap_is_on_once_the_service_has_started() {
-  start_host swap
+  start_host
   systemctl stop spillway
   if swap_is_on; then fail "swap stayed on"; fi
   echo 'attach_under = "/sys/fs/cgroup/spillway.slice"' >>/etc/spillway/agent.toml

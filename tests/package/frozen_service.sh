@@ -2,7 +2,7 @@
 # Follows under_systemd.sh.
 
 systemd_answers_while_the_service_is_frozen() {
-  start_host swap
+  start_host
   start_service --property MemoryMax=24M
   tell grow 2
   systemctl freeze spillway

@@ -30,12 +30,8 @@ status_says() {
   spillway status --json 2>/dev/null | jq --exit-status "$1" >/dev/null
 }
 
-pagers() {
-  spillway status --json | jq --compact-output '[.borrowers[].pid] | sort'
-}
-
-is_paged() { status_says "any(.borrowers[], .containers[]; .name == \"$1\")"; }
-is_not_paged() { status_says "all(.borrowers[], .containers[]; .name != \"$1\")"; }
+is_paged() { status_says "any(.containers[]; .name == \"$1\")"; }
+is_not_paged() { status_says "all(.containers[]; .name != \"$1\")"; }
 
 # start NAME COMMAND...: the command runs a puppet, which `tell NAME` then talks to.
 start() {
@@ -111,10 +107,6 @@ podman_calls_the_hook() {
   local id
   id=$(podman ps --format '{{.ID}}')
   is_paged "$id" || fail "the status lacks it: $(spillway status)"
-  # A swap area cannot tell whose page it is given.
-  has_areas ublk 4 ||
-    status_says ".borrowers[] | select(.name == \"$id\") | .remote_bytes > 0 and .disk_bytes > 0" ||
-    fail "the borrow limit was not kept: $(spillway status)"
   [ "$(podman exec paged /bin/busybox id -u)" = 1000 ] || fail "podman exec"
 }
 
@@ -150,29 +142,12 @@ throttles_survive_systemd() {
   done
 }
 
-pagers_survive_the_service() {
-  local before
-  before=$(pagers)
-  systemctl stop spillway
-  all_are_intact
-  systemctl start spillway
-  eventually "the pagers are back" status_says "[.borrowers[].pid] | sort == $before"
-
-  systemctl kill --kill-whom main --signal KILL spillway
-  sleep 1
-  eventually "the agent has been restarted" status_says "[.borrowers[].pid] | sort == $before"
-
-  local agent
-  agent=$(systemctl show --value --property MainPID spillway)
-  apt-get install --yes --quiet=2 ./upgrade.deb >/dev/null
-  [ ! -e "/proc/$agent" ] || fail "the upgrade did not restart the agent"
-  eventually "the pagers are back" status_says "[.borrowers[].pid] | sort == $before"
-  all_are_intact
-}
-
 # A visitor's pages have two donors: the service, which is stopped, and one that is then killed.
+# The visitor has a device, since the machine's swap is the service's.
 stopping_drains_first() {
   local visitor=/var/tmp/visitor doomed=$others/host0
+  local device="nbd+unix:///?socket=$visitor/nbd.sock"
+  systemctl start spillway
   mkdir $visitor
   cat >$visitor/agent.toml <<-EOF
 	host = "visitor"
@@ -183,27 +158,27 @@ stopping_drains_first() {
 	peers = [{ address = "127.0.0.1:7460" }, { $(sed -n 's/^listen/address/p' $doomed/agent.toml) }]
 	EOF
   systemd-run --quiet --service-type notify spillway agent --config $visitor/agent.toml
-  start visitor spillway run --agent $visitor/agent.sock --memory 64M -- puppet
-  tell visitor grow 128
+  systemd-run --quiet --unit device \
+    spillway device --agent $visitor/agent.sock --size 64M --nbd $visitor/nbd.sock
+  eventually "the device is served" test -S $visitor/nbd.sock
+  head --bytes 64M /dev/urandom >$visitor/data
+  nbdcopy $visitor/data "$device"
   status_says '.lent_bytes > 0' || fail "nothing was lent"
   systemctl stop spillway
   kill -KILL "$(cat $doomed/agent.pid)"
-  all_are_intact
-  kill "$(ask visitor pid)" # With nowhere else to go, it would hold up the next drain.
-  unset 'to[visitor]'
+  timeout 300 nbdcopy "$device" - | cmp - $visitor/data || fail "the visitor's pages are not intact"
+  systemctl stop device # With nowhere else to go, it would hold up the next drain.
   systemctl start spillway
 }
 
-pagers_survive_removal() {
-  local before
-  before=$(pgrep --full 'spillway attach')
+purging_turns_swap_off() {
+  podman_calls_the_hook
+  the_agent_finds_docker
   dpkg --purge spillway >/dev/null
+  swap_is_off
   all_are_intact
-  podman rm --force --time 0 --all
-  docker ps --quiet | xargs --no-run-if-empty docker kill
-  for pager in $before; do
-    eventually "pager $pager has ended with its container" test ! -e "/proc/$pager"
-  done
+  end_all
+  eventually "the containers have gone" runtimes_are_idle
 }
 
 # Their names lose the /dev when the agent that turned them on has gone.
@@ -217,8 +192,8 @@ start_service() {
   eventually "$1 is opted in" status_says "any(.containers[]; .name == \"$1.service\")"
 }
 
-# switch_to_swap TRANSPORT
-switch_to_swap() {
+# switch_to TRANSPORT
+switch_to() {
   systemctl stop spillway
   sed --in-place --regexp-extended $config -e "s/^#?swap_transport =.*/swap_transport = \"$1\"/"
   systemctl start spillway
@@ -258,7 +233,7 @@ end_all() {
 }
 
 stopping_turns_swap_off() {
-  switch_to_swap ublk
+  switch_to ublk
   start_service on-ublk
   start hooked podman --runtime crun run "${confined[@]}" --memory 64m \
     --annotation spillway.enable=true puppets /bin/puppet
@@ -276,7 +251,7 @@ stopping_turns_swap_off() {
 
 runtimes_are_idle() { [ -z "$(podman ps --all --quiet)$(docker ps --all --quiet)" ]; }
 
-runtimes_work_with_the_default_engine() {
+runtimes_work() {
   eventually "the swap is on" has_areas ublk 4
   podman_calls_the_hook
   the_agent_finds_docker
@@ -303,7 +278,7 @@ kill_server_and_standby() {
 }
 
 pages_outlive_every_process() {
-  switch_to_swap ublk
+  switch_to ublk
   systemctl restart spillway
   start_service kept
   tell kept grow 96
@@ -317,7 +292,7 @@ pages_outlive_every_process() {
 }
 
 removal_turns_swap_off() {
-  switch_to_swap ublk
+  switch_to ublk
   start_service removed
   tell removed grow 96
   swap_survives_the_service
@@ -325,19 +300,14 @@ removal_turns_swap_off() {
   swap_is_off
   all_are_intact
   end_all
-  sed --in-place 's/^#engine = .*/engine = "userfaultfd"/' $config
   apt-get install --yes --quiet=2 ./spillway.deb >/dev/null
   systemctl start spillway
   spillway doctor || fail "the doctor found fault"
-  [[ $(setpriv --bounding-set -sys_resource spillway doctor) == *CAP_SYS_RESOURCE* ]] ||
-    fail "the doctor missed a capability"
   run_the_guides_job
 }
 
-(($# > 0)) || set -- runtimes_work_with_the_default_engine stopping_turns_swap_off \
-  pages_outlive_every_process removal_turns_swap_off podman_calls_the_hook the_agent_finds_docker \
-  the_agent_finds_a_service throttles_survive_systemd pagers_survive_the_service \
-  stopping_drains_first pagers_survive_removal
+(($# > 0)) || set -- runtimes_work stopping_turns_swap_off pages_outlive_every_process \
+  removal_turns_swap_off stopping_drains_first purging_turns_swap_off
 for check in install_and_configure "$@"; do
   echo "=== $check (at $SECONDS s)"
   "$check"

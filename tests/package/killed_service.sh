@@ -15,7 +15,7 @@ has_paged_since() { (($(pages_read) > $1 + 5000)); }
 
 # start_scanning check|write
 start_scanning() {
-  start_host swap
+  start_host
   start_service --property MemoryMax=64M
   tell grow 128
   for _ in $(seq 1000); do echo "$1"; done >&5

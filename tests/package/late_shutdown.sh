@@ -50,7 +50,7 @@ shut_down() {
 }
 
 with_dead_donors() {
-  start_host swap
+  start_host
   judge_the_shutdown
   start_job true
   systemctl stop job
@@ -60,7 +60,7 @@ with_dead_donors() {
 }
 
 with_a_job_that_stops_after_spillway() {
-  start_host swap
+  start_host
   judge_the_shutdown
   start_job 'cmp /dev/shm/file /var/tmp/copy' --property Before=spillway.service
   systemctl set-property spillway.slice MemoryMax=64M
@@ -69,7 +69,7 @@ with_a_job_that_stops_after_spillway() {
 
 # As a pod does, it runs on when all services have stopped. Its donors are silent until then.
 with_a_job_that_outlasts_the_services() {
-  start_host swap
+  start_host
   judge_the_shutdown
   cat >/root/judge <<END
 kill -CONT $(cat "$others"/host*/agent.pid | xargs)

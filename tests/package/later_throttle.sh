@@ -3,7 +3,7 @@
 
 # job_runs_on_after_a_stop OPTION...: with those it is started. It gets a MemoryHigh= while it is paged.
 job_runs_on_after_a_stop() {
-  start_host swap
+  start_host
   start_service --property MemoryMax=20M "$@"
   tell grow 40
   systemctl set-property job MemoryHigh=18M

@@ -4,7 +4,7 @@
 # raised_limit_outlasts VERB VERB: a transient unit, as a container's is, gets more memory in between.
 raised_limit_outlasts() {
   local limit
-  start_host swap
+  start_host
   echo 'attach_under = "/sys/fs/cgroup/spillway.slice"' >>/etc/spillway/agent.toml
   systemctl restart spillway
   start systemd-run --quiet --scope --unit job --slice spillway.slice --property MemoryMax=16M puppet

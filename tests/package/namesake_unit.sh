@@ -3,7 +3,7 @@
 
 # The paged cgroup is where a user's manager, or a container's, would have its job.service.
 swap_off_spares_a_system_unit_of_the_same_name() {
-  start_host swap
+  start_host
   systemd-run --quiet --unit job sleep infinity
   systemd-run --quiet --unit manager --property Delegate=yes sleep infinity
   local manager=/sys/fs/cgroup/system.slice/manager.service

@@ -20,7 +20,7 @@ uninstall() { (cd /root && python3 -B -m node uninstall); }
 # uninstall_leaves_no_swap_on SIGNAL: for the donors.
 uninstall_leaves_no_swap_on() {
   install_as_daemon_set
-  start_host swap
+  start_host
   start_service --property MemoryMax=24M
   tell grow 32
   cat "$others"/host*/agent.pid | xargs kill -s "$1"

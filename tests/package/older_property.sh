@@ -3,7 +3,7 @@
 
 # stop_kills_nobody PROPERTY: the job has no total.
 stop_kills_nobody() {
-  start_host swap
+  start_host
   start_service --property "$1=24M"
   tell grow 40
   ! somebody_was_oom_killed || fail "it was killed while it was paged"

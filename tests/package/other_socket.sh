@@ -3,10 +3,7 @@
 
 # stop_with_socket PATH
 stop_with_socket() {
-  start_host userfaultfd
-  sed --in-place -e 's/userfaultfd/swap/' -e "1i socket = \"$1\"" /etc/spillway/agent.toml
-  systemctl restart spillway
-  eventually test -e /run/spillway-swap/on
+  start_host "socket = \"$1\""
   systemctl stop spillway
   if swap_is_on; then bug_shows "the service is $(systemctl is-active spillway), and swap is on"; fi
   journalctl --sync

@@ -19,7 +19,7 @@ StandardOutput=truncate:/run/answer
 END
   "$1"
   systemctl daemon-reload
-  start_host swap
+  start_host
   echo 'attach_under = "/sys/fs/cgroup/spillway.slice"' >>"$config"
   systemctl restart spillway
   systemctl start job

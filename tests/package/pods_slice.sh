@@ -3,7 +3,7 @@
 
 # pod_outlives_stop_and_reload LIMIT: the pod's. Its slice and scope are as under the kubelet's systemd cgroup driver.
 pod_outlives_stop_and_reload() {
-  start_host swap
+  start_host
   busctl --quiet call org.freedesktop.systemd1 /org/freedesktop/systemd1 org.freedesktop.systemd1.Manager \
     StartTransientUnit 'ssa(sv)a(sa(sv))' pod.slice fail 1 MemoryMax t "$1" 0
   start systemd-run --quiet --scope --unit job --slice pod.slice --property MemoryMax=24M --property Delegate=yes puppet

@@ -11,7 +11,7 @@ MemoryMax=32M
 ExecStart=sh -c '(sleep 3; echo grow 48; sleep 1000) | puppet'
 StandardOutput=truncate:/run/answer
 END
-  start_host swap
+  start_host
   echo 'attach_under = "/sys/fs/cgroup/spillway.slice"' >>/etc/spillway/agent.toml
   systemctl restart spillway
   systemctl start job

@@ -7,7 +7,7 @@ expect_no_kill() {
 
 # busy_job_survives COMMAND...: its pages are zeros, so that even an emulated guest pages at some speed.
 busy_job_survives() {
-  start_host swap
+  start_host
   systemd-run --quiet --unit job --property MemoryMax=64M --property MemorySwapMax=64M \
     sh -c 'until [ -e /run/go ]; do sleep 0.2; done; exec dd if=/dev/zero of=/dev/null bs=200M'
   systemd-run --quiet spillway attach --cgroup /sys/fs/cgroup/system.slice/job.service
@@ -26,7 +26,7 @@ busy_job_survives() {
 
 # survives_without_agent COMMAND...
 survives_without_agent() {
-  start_host swap
+  start_host
   start_service --property MemoryMax=24M --property MemorySwapMax=24M
   tell grow 56
   systemctl kill --kill-whom main --signal STOP spillway
@@ -39,7 +39,7 @@ survives_without_agent() {
 
 # Bug 965. Unlike a reload, this does not read the drop-in.
 busy_job_survives_changes_without_agent() {
-  start_host swap
+  start_host
   systemd-run --quiet --unit job --property MemoryMax=64M --property MemorySwapMax=64M \
     sh -c 'until [ -e /run/go ]; do sleep 0.2; done; exec dd if=/dev/zero of=/dev/null bs=200M'
   systemd-run --quiet spillway attach --cgroup /sys/fs/cgroup/system.slice/job.service

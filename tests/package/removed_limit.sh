@@ -16,7 +16,7 @@ END
 
 # unlimited_run_survives VERB
 unlimited_run_survives() {
-  start_host swap
+  start_host
   restart_job 16 MemoryMax=32M
   systemd-run --quiet spillway attach --cgroup /sys/fs/cgroup/system.slice/job.service --total 256M
   eventually status_says '.containers != []'

@@ -27,7 +27,7 @@ END
 
 # It leaves a file in /dev/shm, and takes longer to stop than Spillway.
 start_job() {
-  start_host swap
+  start_host
   echo 'attach_under = "/sys/fs/cgroup/spillway.slice"' >>/etc/spillway/agent.toml
   systemctl restart spillway
   systemd-run --quiet --unit job --slice spillway.slice --property MemoryMax=32M --property After=net.service \

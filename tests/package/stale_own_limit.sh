@@ -6,7 +6,7 @@ limit_outlasts_a_start() {
   mkfifo /run/in /run/out
   exec 5<>/run/in 6<>/run/out
   printf '[Service]\nExecStart=sh -c "exec puppet </run/in >/run/out"\nMemoryMax=16M\n' >/etc/systemd/system/job.service
-  start_host swap
+  start_host
   systemctl start job
   systemd-run --quiet spillway attach --cgroup /sys/fs/cgroup/system.slice/job.service --total-multiple 3
   eventually status_says '.containers != []'

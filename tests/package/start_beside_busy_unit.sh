@@ -3,7 +3,7 @@
 
 # busy_unit_survives_stop_and_start SWAP_MAX: Docker gives its scopes one that equals their limit.
 busy_unit_survives_stop_and_start() {
-  start_host swap
+  start_host
   echo 'attach_under = "/sys/fs/cgroup/spillway.slice"' >>/etc/spillway/agent.toml
   systemctl restart spillway
   systemd-run --quiet --unit job --slice spillway.slice --property MemoryMax=64M --property "MemorySwapMax=$1" \

@@ -7,7 +7,7 @@ has_given_up() { systemctl is-failed --quiet spillway && [ -z "$(systemctl list-
 stop_after_five_failed_starts() {
   echo "DefaultStartLimitIntervalSec=$1" >>/etc/systemd/system.conf
   systemctl daemon-reexec
-  start_host swap
+  start_host
   start_service --property MemoryMax=32M
   tell grow 48
   echo 'lend = "256MB"' >>"$config"

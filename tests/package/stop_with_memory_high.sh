@@ -3,7 +3,7 @@
 
 # runs_on_after_the_stop MEMORY_HIGH
 runs_on_after_the_stop() {
-  start_host swap
+  start_host
   start_service --property MemoryMax=32M --property "MemoryHigh=$1"
   tell grow 64
   systemctl stop spillway

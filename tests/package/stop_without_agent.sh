@@ -3,7 +3,7 @@
 
 # stop_after_lending SIZE: the size may be misspelt.
 stop_after_lending() {
-  start_host swap
+  start_host
   start_service --property MemoryMax=32M
   tell grow 48
   echo "lend = \"$1\"" >>/etc/spillway/agent.toml

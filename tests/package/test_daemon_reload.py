@@ -8,10 +8,9 @@ from package.under_systemd import check_scene
 pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 
-@pytest.mark.parametrize("engine, kernel", [("swap", "6.12"), ("userfaultfd", "7.x")])
-def test_a_job_keeps_its_sizes_through_a_reload_of_systemd(engine, kernel):
+def test_a_job_keeps_its_sizes_through_a_reload_of_systemd():
     """Bug 960."""
-    check_scene("daemon_reload.sh", f"sizes_hold_after {engine} systemctl daemon-reload", kernel)
+    check_scene("daemon_reload.sh", "sizes_hold_after systemctl daemon-reload")
 
 
 def test_a_job_has_its_sizes_and_the_limits_of_a_caller_with_other_processes():

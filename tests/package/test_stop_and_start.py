@@ -8,4 +8,4 @@ pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 
 def test_a_job_is_paged_after_the_service_was_stopped_and_started():
-    check_scene("stop_and_start.sh", "job_is_paged_after swap stop start")
+    check_scene("stop_and_start.sh", "job_is_paged_after stop start")

@@ -4,7 +4,7 @@
 # job_runs_on_after_a_reload OPTION...: with those it is started. Its limit is its total.
 job_runs_on_after_a_reload() {
   local cgroup=/sys/fs/cgroup/system.slice/job.service
-  start_host swap
+  start_host
   start systemd-run --quiet --pipe --unit job --property MemoryMax=100M "$@" puppet
   systemd-run --quiet spillway attach --cgroup $cgroup --memory 20M
   eventually status_says '.containers != []'

@@ -6,7 +6,7 @@ scope_outlives_a_reload() {
   mkdir /etc/systemd/system/batch-.scope.d
   printf '[Scope]\nMemoryMax=16M\n' >"/etc/systemd/system/batch-.scope.d/$1"
   systemctl daemon-reload
-  start_host swap
+  start_host
   echo 'attach_under = "/sys/fs/cgroup/spillway.slice"' >>"$config"
   systemctl restart spillway
   start systemd-run --quiet --scope --unit batch-1 --slice spillway.slice puppet

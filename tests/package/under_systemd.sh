@@ -38,13 +38,14 @@ status_says() { spillway status --json 2>/dev/null | jq --exit-status "$1" >/dev
 swap_is_on() { grep --quiet ublk /proc/swaps; }
 somebody_was_oom_killed() { ! grep --quiet --line-regexp 'oom_kill 0' /proc/vmstat; }
 
-# start_host ENGINE: the donors stand for other machines, so a shutdown leaves them alone until its very end.
+# start_host [LINE OF agent.toml]: the donors stand for other machines, so a shutdown leaves them alone until its very end.
 start_host() {
   systemd-run --quiet --scope --slice -.slice --property DefaultDependencies=no \
     spillway cluster up --dir $others --hosts 2 --racks 2 --lend 300M --slab 4M --delay-us 0 >/dev/null
   install -D --mode 600 $others/secret /etc/spillway/secret
   cat >$config <<END
-engine = "$1"
+${1:-}
+engine = "swap"
 rack = "ours"
 listen = "127.0.0.1:7460"
 secret_file = "secret"
@@ -52,7 +53,7 @@ slab = "4M"
 peers = [$(sed -n 's/^listen = \(.*\)/{ address = \1 },/p' $others/host*/agent.toml | tr -d '\n')]
 END
   systemctl start spillway
-  [ "$1" != swap ] || eventually test -e /run/spillway-swap/on
+  eventually test -e /run/spillway-swap/on
 }
 
 # start COMMAND...: it runs a puppet, which `ask` then talks to.

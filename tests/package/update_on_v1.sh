@@ -9,7 +9,7 @@ update_limit() {
 
 # update_outlasts_a_reload COMMAND...: that comes first. The job's total is 48 MiB.
 update_outlasts_a_reload() {
-  start_host swap
+  start_host
   printf '%s\n' 'attach_under = "/sys/fs/cgroup/memory/spillway.slice"' 'total_multiple = 3' >>"$config"
   systemctl restart spillway
   start systemd-run --quiet --scope --unit job --slice spillway.slice --property MemoryLimit=16M puppet

@@ -3,7 +3,7 @@
 
 # upgrade_with POSTINST: the unit has no drop-in, as under 0.1.0.
 upgrade_with() {
-  start_host swap
+  start_host
   start_service --property MemoryMax=32M --property MemorySwapMax=16M
   tell grow 64
   rm /run/systemd/system/job.service.d/zz-spillway.conf

@@ -9,7 +9,7 @@ start_users_job() {
   printf '[Service]\nEnvironment=XDG_RUNTIME_DIR=%s\n' $XDG_RUNTIME_DIR >/run/systemd/system/user@0.service.d/folder.conf
   systemctl daemon-reload
   systemctl start user@0
-  start_host swap
+  start_host
   systemd-run --user --quiet --unit "$1" --property MemoryMax=24M \
     sh -c '(until [ -e /run/go ]; do sleep 0.3; done; echo grow 32; sleep 1000) | puppet >/run/answer'
   systemd-run --quiet spillway attach --total 64M --cgroup "/sys/fs/cgroup$(systemctl --user show "$1" --value --property ControlGroup)"

@@ -1,4 +1,4 @@
-"""Usage: checks.py CGROUP_DRIVER ENGINE [CHECK...]. Runs in the guest, as root."""
+"""Usage: checks.py CGROUP_DRIVER [CHECK...]. Runs in the guest, as root."""
 
 import json
 import os
@@ -18,9 +18,7 @@ import cluster
 from cluster import NODE, NODE_IP, OTHER_IPS, api, eventually, sh
 from pods import MIB, Pod, container
 
-DRIVER, ENGINE, *CHOSEN_CHECKS = sys.argv[1:]
-SWAPS = ENGINE == "swap"
-ENGINE_SETTING = "" if SWAPS else f'engine = "{ENGINE}"\n'
+DRIVER, *CHOSEN_CHECKS = sys.argv[1:]
 ENABLED = {"spillway.enable": "true"}
 KILLED = 128 + signal.SIGKILL
 EVICTION_THRESHOLD = 100 * MIB  # The kubelet's default.
@@ -32,13 +30,11 @@ def status():
 
 
 def paged():
-    """Gives each container's pager, or under the swap engine a process of its own."""
-    return {each["name"]: each["pid"] for each in status()["containers" if SWAPS else "borrowers"]}
+    """Gives a process of each container."""
+    return {each["name"]: each["pid"] for each in status()["containers"]}
 
 
 def resident_size(puppet):
-    if not SWAPS:
-        return puppet.setting("memory.max")
     [size] = (each["limit_bytes"] for each in status()["containers"] if each["name"] == puppet.name)
     eventually("the kernel holds it", lambda: (puppet.cgroup / "memory.high").read_text() != "max\n")
     assert puppet.setting("memory.high") <= size
@@ -73,7 +69,7 @@ def await_rollout():
 
 
 def change_settings(text):
-    patch = json.dumps({"data": {"agent.toml": ENGINE_SETTING + text}})
+    patch = json.dumps({"data": {"agent.toml": text}})
     sh(f"kubectl -n spillway patch configmap spillway --patch '{patch}'")
     sh("kubectl -n spillway rollout restart daemonset/spillway")
 
@@ -119,8 +115,6 @@ def swap_waits_until_the_kubelet_allows_it():
 def install():
     """The commands are the guide's."""
     earlier = Pod("earlier").puppet()
-    manifest = Path("spillway.yaml")
-    manifest.write_text(manifest.read_text().replace("agent.toml: |\n", f"agent.toml: |\n    {ENGINE_SETTING}\n"))
     sh("kubectl apply -f spillway.yaml")
     sh("openssl rand -hex 32 | kubectl -n spillway create secret generic spillway "
        "--from-file=secret=/dev/stdin")
@@ -130,8 +124,7 @@ def install():
     await_rollout()
     assert (status()["host"], status()["rack"]) == (NODE, "r1")
     start_other_nodes()
-    if SWAPS:
-        swap_waits_until_the_kubelet_allows_it()
+    swap_waits_until_the_kubelet_allows_it()
     print(sh(f"kubectl -n spillway exec {installer()['metadata']['name']} -- "
              "nsenter -t 1 -m spillway doctor"))
 
@@ -160,26 +153,21 @@ def the_guides_pod_outgrows_its_resident_size():
 
     names = f'namespace="default",pod="{pod.name}",container="{given["name"]}"'
     metrics = urllib.request.urlopen(f"http://{NODE_IP}:7461/metrics").read().decode()
-    series = "spillway_container_swapped_bytes" if SWAPS else "spillway_volume_remote_bytes"
-    assert re.search(rf"^{series}{{.*,{names}}} [1-9]", metrics, re.MULTILINE)
+    assert re.search(rf"^spillway_container_swapped_bytes{{.*,{names}}} [1-9]", metrics, re.MULTILINE)
     for command in ("spillway status", "spillway top", "kubectl -n spillway logs daemonset/spillway"):
         print(output := sh(command))
         assert puppet.name in output, f"`{command}` does not name the container"
 
 
 def each_container_has_its_own_settings():
-    """Under the swap engine, protection and the place of pages are the host's."""
-    pod = Pod("several", {**ENABLED, "spillway.total/main": "0.5Gi", "spillway.protection": "2" if SWAPS else "3",
+    """Protection and the place of pages are the host's."""
+    pod = Pod("several", {**ENABLED, "spillway.total/main": "0.5Gi", "spillway.protection": "2",
                           "spillway.borrow-limit": "96Mi", "spillway.enable/shy": "false"},
               [container(securityContext={}), container("shy"), container("unlimited", limit=None)])
     puppet, *others = (pod.puppet(name) for name in ("main", "shy", "unlimited"))
     puppet.spill()
-    assert (puppet.limit_seen(), resident_size(puppet)) == (512 * MIB, (256 if SWAPS else 252) * MIB)
+    assert (puppet.limit_seen(), resident_size(puppet)) == (512 * MIB, 256 * MIB)
     assert [name for name in paged() if pod.name in name] == [puppet.name]
-    if not SWAPS:
-        [borrower] = (each for each in status()["borrowers"] if each["pod"] == pod.name)
-        assert (borrower["container"], borrower["protection"]) == ("main", "3")
-        assert borrower["disk_bytes"] > 0
     for other in others:
         other.do("grow 8")
     lasting.append(puppet)
@@ -207,12 +195,6 @@ def a_kill_is_explained():
     print(ended["reason"], ended["message"])
     assert ended["exitCode"] == KILLED and "its total is 320" in ended["message"]
     assert "its total is 320" in sh(f"kubectl logs --previous {pod.name}")
-
-    if not SWAPS:
-        os.kill(paged()[pod.puppet().name], signal.SIGKILL)
-        eventually("the pager's death is explained", lambda: any(
-            "the pager has died" in pod.status("main")[when].get("terminated", {}).get("message", "")
-            for when in ("state", "lastState")))
     pod.delete()
 
 
@@ -284,7 +266,7 @@ def pages_survive_restarts_and_upgrades():
     all_are_intact()
 
     sh("systemctl restart containerd")
-    assert swap_is_on() == SWAPS
+    assert swap_is_on()
     restart_kubelet()
     sh("systemctl daemon-reload")
     all_are_intact()
