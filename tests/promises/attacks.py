@@ -8,10 +8,10 @@ from pathlib import Path
 from subprocess import PIPE
 from time import sleep
 
-from harness import wire
+from harness import machine_swap, wire
 
 from .nbd_rules import WRITE, Connection
-from .rig import M, SPILLWAY, Device, Program, until
+from .rig import M, SPILLWAY, Device, Program, has_programs, until
 from .triggers import reclaims_in_time
 
 NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
@@ -182,38 +182,36 @@ def look_around(rig, run, pid):
     )
     found = spy.communicate(timeout=90)[0].strip()
     rig.saw("B7", "the status of a program that reads its own mappings", spy.returncode, "==", 0)
-    rig.saw("X4", "secrets, files of its pager's and descriptors found", found, "==", "0 [] []")
+    rig.saw("X4", "secrets, files of Spillway's and descriptors found", found, "==", "0 [] []")
 
 
-def start_glutton(rig, run):
-    limits = ["--name", "glutton", "--borrow-limit", "32M", "--disk-limit", "16M"]
-    rig.spawn(
-        "glutton", *run, *limits, "--", rig.tools / "paged", "hold", 400, 1, 1, 0, stdout=PIPE
-    )
-
-
+@has_programs()
 def hostile_container(rig):
-    """A container looks for the secret and into its pager, and another borrows without end."""
+    """A container looks into its `run`, the agent and the server, and another borrows without end."""
     rig.trying("X4")
     home, _ = rig.cluster([0, 1, 2], slab=2 * M)
     Program(rig, "heap")
     run = home.words("run", "--memory", "48M")
-    look_around(rig, run, "$$")
-    start_glutton(rig, run)
-    own = lambda: next((b for b in home.status()["borrowers"] if b["name"] == "glutton"), {})
-    rig.saw(
-        "X4", "it is made to wait", until(lambda: own().get("waiting_for_room"), 60), "==", True
+    for pid in "$$", home.process.pid, machine_swap.server_pid():
+        look_around(rig, run, pid)
+    limits = ["--name", "glutton", "--borrow-limit", "32M", "--disk-limit", "16M"]
+    rig.spawn(
+        "glutton", *run, *limits, "--", rig.tools / "paged", "hold", 400, 1, 1, 0, stdout=PIPE
     )
+    own = lambda: next((c for c in home.status()["containers"] if c["name"] == "glutton"), {})
+    rig.saw("X4", "it is made to wait", until(lambda: own().get("waiting"), 60), "==", True)
     sleep(2)
     for promise in "X4", "F19":
-        rig.saw(promise, "what it has leased", own().get("leased_bytes"), "<=", 32 * M)
-    rig.saw("X4", "what it has on disk", own().get("disk_bytes"), "<=", 16 * M)
+        rig.saw(promise, "what it has in swap", own().get("swapped_bytes"), "<=", (32 + 16) * M)
+    rig.saw("G6", "what it has resident", own().get("resident_bytes"), "<=", (48 + 8) * M)
 
 
-def local_user(rig, start_programs=lambda: None):
+@has_programs()
+def local_user(rig):
     """Another user gives orders, calls a device, and passes the agent a socket that lingers."""
+    rig.trying("X5")
     _, (donor, _) = rig.cluster([0, 1, 2])
-    start_programs()
+    Program(rig, "heap")
     disk = Device(rig, 16 * M).do("fill")
     program = shutil.copy(SPILLWAY, rig.scratch)
 

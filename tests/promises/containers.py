@@ -1,4 +1,4 @@
-"""The calls, signals and containers behind bugs 141 to 243 that are the pager's."""
+"""Rare calls, signals and the ways into a container, as they were behind bugs 141 to 243."""
 import json
 import os
 import signal
@@ -8,9 +8,9 @@ from pathlib import Path
 from subprocess import PIPE
 from time import sleep
 
-from .rig import M, SPILLWAY, Attached, Host, Program, own_cgroup, shell, together, until
+from .rig import M, SPILLWAY, Attached, Host, Program, has_programs, own_cgroup, shell, together
 from .scenarios import lend_at_home, restart_own_agent, unrest
-from .triggers import run_calls
+from .triggers import in_parts, run_calls
 
 COUNT_SIGNALS = """
 import os, signal, time
@@ -23,13 +23,15 @@ print(len(os.read(reader, 99)))
 """
 
 
+@has_programs()
 def rare_calls(rig):
-    """More calls that have met bugs in the pager. No host fails."""
+    """More calls that paging has disturbed before. No host fails."""
     rig.cluster([0, 1, 2, 3])
     rig.log("fault", kind="crowded cores")
     run_calls(rig, "rare_calls")
 
 
+@has_programs()
 def rare_calls_amid_faults(rig):
     """The same, while donors are paused, cut off and lost, and reclaim."""
     _, donors = rig.cluster([0, 1, 2, 3, 4])
@@ -44,24 +46,7 @@ def rare_calls_amid_faults(rig):
     run_calls(rig, "rare_calls", lambda: sleep(1) or trouble())
 
 
-def lost_programs(rig):
-    """Every copy of twelve programs' pages is lost at once, three times over."""
-    _, donors = rig.cluster([0, 1, 2])
-    # The kernel turns a signal into SIGSEGV if the stack for its handler is lost too.
-    os.environ["NO_FAULT_HANDLER"] = "1"
-    for _ in range(3):
-        programs = [
-            Program(rig, mode, size=32, memory=24, wait=False)
-            for mode in ("heap", "churn", "holes", "shared") * 3
-        ]
-        until(lambda: all(p.output.stat().st_size or not p.alive() for p in programs), 60)
-        sleep(1)
-        rig.lose(donors)
-        together(lambda h: h.start(empty_disk=True), donors)
-        until(lambda: not any(p.alive() for p in programs), 10)
-        together(Program.finish, programs)
-
-
+@has_programs()
 def signals(rig):
     """An inherited alarm, a signal to the whole group, and a hangup beside a daemon."""
     home, _ = rig.cluster([0, 1, 2])
@@ -89,8 +74,10 @@ def signals(rig):
     said = leader.communicate(timeout=40)[0].decode()
     rig.saw("G5", "the status after a hangup", leader.returncode, "in", [-1, 129])
     rig.saw("G5", "what a daemon says after a hangup", said, "==", "alive\n")
+    Program(rig, "heap")  # Those commands are too small to page.
 
 
+@has_programs()
 def stopped_jobs_loan(rig):
     """A local loan is called while its program is stopped, as by ^Z."""
     home, _ = rig.cluster([0, 1, 2], special={0: {"lend_locally": 1024 * M}})
@@ -103,6 +90,7 @@ def stopped_jobs_loan(rig):
     together(lambda pid: os.kill(pid, signal.SIGCONT), pids)
 
 
+@has_programs()
 def next_jobs(rig):
     """Under `attach_under`, jobs follow each other in one cgroup, while a donor is paused."""
     cgroup = own_cgroup("memory") / "paged/job"
@@ -161,6 +149,7 @@ class Hooked(Attached):
         return self.rig.spawn(name, *self.runc("run", "--bundle", self.bundle, name), **options)
 
 
+@has_programs()
 def hooked_containers(rig):
     """The hook pages a container through `exec`, `pause`, `update`, a restart and a loss."""
     rig.trying("G16")
@@ -196,9 +185,8 @@ def hooked_containers(rig):
 
 
 ALL = [
-    rare_calls,
-    rare_calls_amid_faults,
-    lost_programs,
+    *in_parts(rare_calls),
+    *in_parts(rare_calls_amid_faults),
     signals,
     stopped_jobs_loan,
     next_jobs,

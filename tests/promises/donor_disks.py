@@ -4,7 +4,7 @@ from subprocess import DEVNULL
 from time import sleep
 
 from .nbd_rules import TRIM, WRITE, Connection
-from .rig import M, Device, Host, shell, together, until
+from .rig import M, Device, Host, has_programs, shell, together, until
 from .scenarios import PROTECTIONS, bouts, load, unrest
 
 
@@ -37,6 +37,7 @@ def lose_some_writes(host):
                     os.pwrite(now.fileno(), before[at : at + 4096].ljust(4096, b"\0"), at)
 
 
+@has_programs(PROTECTIONS)
 def old_disks(rig):
     """A holder comes back with its disk rolled back, cut short or partly written, amid reclaims."""
     rig.cluster([0, 1, 1, 2, 2, 3, 3, 4], slab=2 * M)

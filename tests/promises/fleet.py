@@ -1,11 +1,12 @@
 """Slow donors, the borrower's own rack, zones, and the settings that spare donors' disks."""
 import contextlib
+import functools
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from time import monotonic as now, sleep
 
 from . import scenarios
-from .rig import M, Device, Program, during, together, until
+from .rig import M, Device, Program, during, has_programs, together, until
 from .scenarios import PROTECTIONS, load
 
 MATES_AND_FOUR_RACKS = [0, 0, 0] + [1, 2, 3, 4] * 2
@@ -14,11 +15,12 @@ MATES_AND_FOUR_RACKS = [0, 0, 0] + [1, 2, 3, 4] * 2
 def with_settings(scenario, name, **settings):
     """The same scenario, among agents that all have these settings too."""
 
+    @functools.wraps(scenario)
     def run(rig):
         rig.common_settings = {**rig.common_settings, **settings}
         scenario(rig)
 
-    run.__name__, run.__doc__ = name, scenario.__doc__
+    run.__name__ = name
     return run
 
 
@@ -70,6 +72,7 @@ def slow_donor(rig):
         rig.finish()
 
 
+@has_programs(PROTECTIONS)
 def loss_beside_a_slow_donor(rig):
     """While volumes are leaving a donor that stutters, another of their donors dies."""
     rig.trying("F24")
@@ -87,6 +90,7 @@ def loss_beside_a_slow_donor(rig):
         rig.settle()
 
 
+@has_programs()
 def own_rack(rig):
     """The borrower's rack is cut off from the others, and later its other hosts die."""
     rig.trying("F25")
@@ -110,6 +114,7 @@ def own_rack(rig):
         rig.settle()
 
 
+@has_programs(PROTECTIONS)
 def zones(rig):
     """Three zones have two racks each. Each zone's donors die in turn, and come back empty."""
     rig.trying("F26")

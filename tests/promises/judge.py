@@ -27,7 +27,7 @@ CUT_OFF = -2  # In place of an errno: the device was killed on purpose before it
 
 
 def combined(status, name, volumes):
-    """A client's figures: its own volume's, or under the swap engine those of all the areas."""
+    """A client's figures: a device's are its volume's, and a program's those of all the areas."""
     listed = [each for each in status["borrowers"] if each["name"] in volumes]
     if not listed or name in volumes:
         return next(iter(listed), {})
@@ -352,8 +352,6 @@ class ProgramClient(Client):
     def judge(self):
         add, own, label = self.verdicts.add, {self.borrower["promise"]}, self.label
         events, report = self.record.outputs[self.name], self.record.reports.get(self.name, {})
-        if report.get("engine") == "swap":  # Its report has no such figure, so the status must tell.
-            report = {**report, "lost_pages": report["lost_pages"] or self.shows_loss}
         last, failed = {}, False
         for e in events:
             promises = self.promises(e["t"])
@@ -373,7 +371,7 @@ class ProgramClient(Client):
                 e["e"] == "signal"
                 and e["number"] == SIGBUS
                 or e.get("errno") == EFAULT
-                and report.get("lost_pages")
+                and self.shows_loss
             ):
                 add(
                     promises and promises | own,
@@ -383,8 +381,8 @@ class ProgramClient(Client):
                 if report and "errno" not in e:
                     add(
                         ["G12"],
-                        report["lost_pages"] > 0,
-                        f"{label} got SIGBUS, but lost_pages is 0",
+                        self.shows_loss,
+                        f"{label} got SIGBUS, but no status shows a loss",
                     )
             elif e["e"] in ("signal", "refused"):
                 what = (
@@ -397,7 +395,7 @@ class ProgramClient(Client):
                     own | {"B7"},
                     False,
                     f"{label} gets {what} in {e['doing']}"
-                    + (", its pager having been paused" if paused else ""),
+                    + (", its `run` having been paused" if paused else ""),
                 )
             failed |= e["e"] in ("wrong", "signal", "refused")
         if not self.end:
@@ -407,7 +405,7 @@ class ProgramClient(Client):
             promises = self.promises(self.end["t"])
             add(promises and promises | own, False, f"{label} dies of SIGBUS")
             if report:
-                add(["G12"], report["lost_pages"] > 0, f"{label} died of SIGBUS, but lost_pages is 0")
+                add(["G12"], self.shows_loss, f"{label} died of SIGBUS, but no status shows a loss")
         elif not failed:
             why = next(
                 (
@@ -423,7 +421,7 @@ class ProgramClient(Client):
                 f"{label} hangs" if status is None else f"{label} ends with {status}. {why[:120]}",
             )
         if report and not failed:  # A page that was given up, though nobody came to touch it.
-            add(self.promises(self.end["t"]), not report["lost_pages"], f"{label} reports lost_pages")
+            add(self.promises(self.end["t"]), not self.shows_loss, f"{label} has lost pages")
         if report and status is not None:
             add(
                 ["G12"],
@@ -539,7 +537,7 @@ def judge_statuses(record, add):
     homes = {name: e["host"] for e in record.of("borrower") for name in e["volumes"]}
     unsound = {e["who"] for e in record.of("fault") if e["kind"] in ("slow disk", "broken disk")}
     offers, held = Counter(), defaultdict(set)
-    # No donor knows a container of the swap engine by name. `swap_freed` weighs the areas instead.
+    # No donor knows a container by name. `freed_programs` weighs the areas instead.
     nameless = {e["name"] for e in record.of("borrower")} - set(homes)
     deaths = {e["name"]: e for e in record.of("death") if e["name"] not in nameless}
     for e in record.of("status", "offer"):

@@ -1,7 +1,6 @@
 """The faults, attacks and calls behind the bugs from 244 on."""
 import contextlib
 import copy
-import fcntl
 import os
 import shutil
 import signal
@@ -16,8 +15,8 @@ from harness import wire
 
 from .donor_disks import snapshot
 from .nbd_rules import READ, WRITE, Connection
-from .rig import M, SPILLWAY, Device, Host, Program, own_cgroup, shell, together, until, within
-from .scenarios import hold, lend_at_home
+from .rig import M, SPILLWAY, Device, Host, Program, has_programs, own_cgroup, shell, together, until, within
+from .scenarios import hold
 from .triggers import reclaims_in_time, run_calls
 from .volume_triggers import answers, relay
 
@@ -183,21 +182,6 @@ def deaths_behind_a_stalled_agent(rig):
         await_freeing(donors)
 
 
-def loan_without_a_runtime_folder(rig):
-    """The runtime folder is emptied between two agents, while a paused pager holds a loan."""
-    home, _ = rig.cluster([0, 1, 2], special={0: {"lend_locally": 1024 * M}})
-    (program,) = lend_at_home(rig, ["hold"])
-    if home.status()["local_used_bytes"]:
-        with program.paused():
-            sleep(1)
-            rig.lose([home])
-            empty_runtime_folder(home)
-            home.start()
-            status = home.command("reclaim", "1T").returncode
-            held = int((program.cgroup() / "memory.usage_in_bytes").read_text()) > 72 * M
-            rig.saw("L3", "reclaim succeeds while the loan is held", held and not status, "==", False)
-
-
 def undecodable_pages(rig):
     """Two members of a code are partly spoiled and a third is paused. The rest is still read."""
     _, donors = rig.cluster(range(7), slab=16 * M, disk_limit=0)
@@ -306,29 +290,18 @@ def late_slab_files(rig):
 
 
 def traps_of_a_local_user(rig):
-    """Another user has made the disk board, as a link or under a lease, and a cluster's folder."""
-    _, (donor, _) = rig.cluster([0, 1, 2])
-    Device(rig, 4 * M).do("fill")
+    """Another user has made a cluster's folder, as a link to a folder of root's."""
     private, theirs = rig.scratch / "private", rig.scratch / "theirs"
     canary = private / "host0/agent.toml"
     canary.parent.mkdir(parents=True)
     canary.write_text("root's own")
     theirs.mkdir()
-    (theirs / "link").symlink_to(canary)
     (theirs / "cluster").symlink_to(private)
-    (theirs / "leased").touch()
     shell("chown", "-hR", f"{NOBODY}:{NOBODY}", theirs)
-    with open(theirs / "leased") as leased:
-        fcntl.fcntl(leased, fcntl.F_SETSIG, signal.SIGURG)  # Which is ignored.
-        fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-        for board in "link", "leased":
-            donor.reconfigure(disk_board=str(theirs / board))
-            rig.saw("X5", f"an agent starts beside their {board}", bool(donor.restart()), "==", True)
-            rig.settle()
     for words in ["up", "--hosts", 1, "--racks", 1, "--lend", "1M"], ["down"]:
         command = [SPILLWAY, "cluster", *words, "--dir", theirs / "cluster"]
         rig.spawn("clusters", *command, stdout=DEVNULL).wait(60)
-    rig.saw("X5", "root's file behind their links", canary.read_text(), "==", "root's own")
+    rig.saw("X5", "root's file behind their link", canary.read_text(), "==", "root's own")
 
 
 def crowded_out(rig):
@@ -357,6 +330,7 @@ def crowded_out(rig):
     rig.settle()
 
 
+@has_programs()
 def nested_containers(rig):
     """Under `attach_under`: containers in a user's slice, and ones that make cgroups of their own."""
     top = own_cgroup("memory") / "paged"
@@ -393,6 +367,7 @@ def nested_containers(rig):
         rig.saw("G16", f"the status of a job in `{name}`", job.returncode, "==", 0)
 
 
+@has_programs()
 def late_calls(rig):
     """The calls behind those bugs. No host fails."""
     rig.cluster([0, 1, 2, 3])
@@ -400,6 +375,7 @@ def late_calls(rig):
     run_calls(rig, "late_calls")
 
 
+@has_programs()
 def waits_across_pauses(rig):
     """Timed waits are answered in time, while donors are paused for longer than their timeouts."""
     _, donors = rig.cluster([0, 1, 2])
@@ -419,7 +395,6 @@ ALL = [
     addresses_listed_no_more,
     relayed_borrowers,
     deaths_behind_a_stalled_agent,
-    loan_without_a_runtime_folder,
     undecodable_pages,
     slow_parked_reads,
     lease_churn,

@@ -1,4 +1,4 @@
-"""Settings, quotas, membership, the tools that watch a cluster, and what a pager itself costs."""
+"""Settings, quotas, membership, the tools that watch a cluster, and `attach_under`."""
 import contextlib
 import json
 import os
@@ -10,12 +10,13 @@ import urllib.request
 from collections import Counter
 from pathlib import Path
 from subprocess import PIPE
-from time import monotonic as now, sleep
+from time import sleep
 
-from .rig import M, SPILLWAY, Attached, Device, Host, Program, own_cgroup, shell, together, until
+from .rig import M, SPILLWAY, Attached, Device, Host, has_programs, own_cgroup, shell, together, until
 from .scenarios import PROTECTIONS, hold, load, restart_own_agent
 
 
+@has_programs(PROTECTIONS[:2])
 def no_master(rig):
     """Each host in turn, the borrowers' own too, is paused, cut off, and killed."""
     rig.trying("B8")
@@ -253,28 +254,6 @@ def tools(rig):
     rig.saw("M10", "agents that outlive `cluster down`", list(map(runs, pids)), "==", [False] * 3)
 
 
-def pager_costs(rig):
-    """A pager's memory is sampled beside its container's, and a capped one's processor time."""
-    rig.cluster([0, 1, 2])
-    program = Program(rig, "heap", size=256)
-    proc = Path(f"/proc/{program.process.pid}")
-    for _ in range(20):
-        out = program.figures()["stored_bytes"]
-        own = int((proc / "statm").read_text().split()[1]) * 4096
-        resident = int((program.cgroup() / "memory.usage_in_bytes").read_text())
-        beyond = own + resident - (48 + 8) * M  # The 8 MiB are those of G6.
-        rig.saw("G15", "a pager's memory beyond the limit", beyond, "<=", 28 * M + out // 100)
-        sleep(0.2)
-    program.finish()
-    capped = Program(rig, "heap", pause=0, options=["--pager-cpus", "0.2"])
-    stat = Path(f"/proc/{capped.process.pid}/stat")
-    used = lambda: sum(map(int, stat.read_text().rsplit(")")[-1].split()[11:13]))
-    began, before = now(), used()
-    sleep(10)
-    share = (used() - before) / os.sysconf("SC_CLK_TCK") / (now() - began)
-    rig.saw("G15", "the processors that a pager with 0.2 takes", round(share, 2), "<=", 0.22)
-
-
 class Found(Attached):
     """In a cgroup under the agent's `attach_under`."""
 
@@ -289,10 +268,11 @@ class Found(Attached):
             self.job = self.rig.spawn(self.name, *wait, *command, stdin=PIPE, stdout=output)
         (self.cgroup() / "cgroup.procs").write_text(str(self.job.pid))
         self.process = self.job
-        self.rig.saw("G16", "a container gets a pager", bool(until(self.figures, 10)), "==", True)
+        self.rig.saw("G16", "a container is taken on", bool(until(self.figures, 10)), "==", True)
         self.job.stdin.close()
 
 
+@has_programs()
 def found_containers(rig):
     """`attach_under` pages containers through a raised limit and a restart of the agent."""
     home, _ = rig.cluster([0, 1, 2], special={0: {"attach_under": f"{own_cgroup('memory')}/paged"}})
@@ -303,8 +283,8 @@ def found_containers(rig):
     sleep(3)
     for program in first, second:
         rig.saw("G16", "pages_out of a container", program.figures().get("pages_out"), ">", 0)
-    names = [each["name"] for each in home.status()["containers" if rig.swap_areas else "borrowers"]]
-    rig.saw("G16", "the pagers", sorted(names), "==", sorted([first.name, second.name]))
+    names = [each["name"] for each in home.status()["containers"]]
+    rig.saw("G16", "the containers", sorted(names), "==", sorted([first.name, second.name]))
 
 
 def agent_out_of_sight(rig):
@@ -334,7 +314,6 @@ ALL = [
     bad_settings,
     no_membership,
     tools,
-    pager_costs,
     found_containers,
     agent_out_of_sight,
 ]

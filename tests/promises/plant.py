@@ -104,7 +104,6 @@ REVIVAL_PLANTS = [
 SMOKE_PLANTS = [
     ("B1", "lost_bytes of a program", lose_a_programs_page),
     ("B2", "trimmed bytes that come back", bring_back_trimmed_bytes),
-    ("B1", "a lost page that nobody touches", lambda r: first_report(r).update(lost_pages=1)),
     ("B1", "lost_bytes", lambda r: a_status(r, "host0")["borrowers"][0].update(lost_bytes=4096)),
     ("F9", "a dropped slab", lambda r: a_status(r, "host1").update(reclaims=1, dropped_bytes=M)),
     ("F13", "a loan past the offer", lambda r: a_status(r, "host1").update(lent_bytes=M * M)),
@@ -160,7 +159,7 @@ SMOKE_PLANTS = [
         ),
     ),
 ]
-PLANTS = {"smoke": SMOKE_PLANTS, "swap_smoke": SMOKE_PLANTS, "revivals": REVIVAL_PLANTS}
+PLANTS = {"smoke": SMOKE_PLANTS, "revivals": REVIVAL_PLANTS}
 
 
 def missed(folder):

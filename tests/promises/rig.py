@@ -24,6 +24,7 @@ M = 1 << 20
 EVERYTHING = 1 << 40
 PATIENCE = 90  # Seconds before a client counts as hung.
 SPILLWAY = os.path.abspath(os.environ.get("SPILLWAY", "build/spillway"))
+AREAS = [f"swap-{number}" for number in range(4)]  # The volumes that all programs share.
 FIREWALL = """table ip faults {
   set inbound { type ipv4_addr; }; set outbound { type ipv4_addr; }; set resetting { type ipv4_addr; }
   set unreachable { type ipv4_addr; }; set garbling { type ipv4_addr; }
@@ -83,9 +84,19 @@ def within(cgroup):
     return ["sh", "-c", f'echo $$ >{cgroup}/cgroup.procs && exec "$@"', "-"] if cgroup else []
 
 
+def has_programs(protections=("2",)):
+    """Marks a scenario that needs the machine's swap. That gets one of these protections."""
+
+    def mark(scenario):
+        scenario.swap_protections = protections
+        return scenario
+
+    return mark
+
+
 class Rig:
-    swap_areas = ()  # Under the swap engine, the names of the volumes that all programs share.
-    common_settings = {"engine": "userfaultfd"}
+    has_swap = False
+    common_settings = {"engine": "swap", "modelled": True, "swap_areas": len(AREAS)}
     rows_of_calls = slice(None)
 
     def __init__(self, record, scratch, tools, seed, seconds):
@@ -195,7 +206,7 @@ class Rig:
             if host.process:
                 self.log("agent", host=host.name, status=host.process.poll())
                 host.status()
-        for node in self.borrowers + ([] if self.swap_areas else self.hosts):  # Swap needs them yet.
+        for node in self.borrowers + ([] if self.has_swap else self.hosts):  # Swap needs them yet.
             if node.alive():
                 node.process.kill()
         self.hosts, self.borrowers = [], []
@@ -559,15 +570,15 @@ class Program(Borrower):
         memory=48,
         workers=4,
         pause=2000,
-        protection="2",
         options=(),
         command=None,
         promise=None,
         wait=True,
     ):
+        assert rig.has_swap, "a scenario with programs must be marked @has_programs"
         self.rig, self.host, self.name = rig, rig.hosts[0], f"{mode}-{next(rig.numbers)}"
         self.output, self.stops = rig.record / f"{self.name}.out", command is None
-        protection = rig.common_settings.get("protection", protection)
+        protection = rig.common_settings["protection"]
         command = command or [
             rig.tools / "paged",
             mode,
@@ -602,7 +613,7 @@ class Program(Borrower):
 
     @property
     def volumes(self):
-        return self.rig.swap_areas or [self.name]
+        return AREAS
 
     def launch(self, memory, options, command):
         with open(self.output, "a") as output:

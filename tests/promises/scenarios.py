@@ -1,6 +1,5 @@
 """What is done to a cluster. Each scenario gets a rig of its own, and leaves a record for judge.py."""
 import contextlib
-import os
 import random
 import signal
 import struct
@@ -19,6 +18,7 @@ from .rig import (
     Device,
     Host,
     Program,
+    has_programs,
     own_cgroup,
     shell,
     together,
@@ -36,7 +36,7 @@ def load(rig, protections=PROTECTIONS, modes=("heap", "churn", "holes", "uring",
         together(lambda d: d.do("fill").begin("mix"), [Device(rig, 64 * M, p) for p in protections])
     for mode in modes:
         if not any(b.name.startswith(mode) and b.alive() for b in rig.borrowers):
-            Program(rig, mode, protection=rig.random.choice(protections))
+            Program(rig, mode)
 
 
 def in_all(status, figure):
@@ -57,9 +57,9 @@ def restart_own_agent(rig, pause):
     rig.lose([home])
     sleep(pause)
     # A lasting volume has named files on that disk, whose deletion would be a loss.
-    empty_disk = rig.random.random() < 0.5 and not (rig.swap_areas or rig.first_names)
+    empty_disk = rig.random.random() < 0.5 and not (rig.has_swap or rig.first_names)
     status = home.start(empty_disk)
-    listed = {b["name"] for b in status["borrowers"] + status.get("containers", [])}
+    listed = {b["name"] for b in status["borrowers"] + status["containers"]}
     rig.saw(
         "M5",
         "borrowers that the new agent omits",
@@ -139,6 +139,7 @@ def bouts(rig, share=1):
         yield
 
 
+@has_programs()
 def smoke(rig):
     """A little of everything, with nothing broken: the record in which errors are planted."""
     _, donors = rig.cluster([0, 1, 2, 3, 4])
@@ -152,6 +153,7 @@ def smoke(rig):
     donors[0].drain(20)
 
 
+@has_programs(PROTECTIONS)
 def disturb(rig):
     """Overlapping disturbances of every kind, and no loss."""
     rig.cluster(
@@ -186,12 +188,14 @@ def disturb(rig):
         rig.settle()
 
 
+@has_programs()
 def losses(rig):
     """As many losses as the model allows, each as soon as the status says whole, amid disturbances."""
     _, donors = rig.cluster(THREE_IN_EACH_OF_FOUR_RACKS, hints=rig.random.random() < 0.7)
     bouts_of_loss(rig, donors, PROTECTIONS, 1)
 
 
+@has_programs(PROTECTIONS[1:])
 def double_losses(rig):
     """The same for 3 copies and 4+2, which survive any two donors."""
     _, donors = rig.cluster(THREE_IN_EACH_OF_FOUR_RACKS)
@@ -262,9 +266,9 @@ def layouts(rig):
 
 
 def beyond(rig):
-    """More losses than the model allows."""
+    """More losses than the model allows. Programs meet them in test_swap_guests.py."""
     _, donors = rig.cluster([0, 1, 1, 2, 2, 3, 3, 4, 4])
-    load(rig)
+    load(rig, modes=())
     devices = rig.borrowers[:3]
     for _ in range(3):
         victims = rig.random.sample(donors, rig.random.randint(4, 6))
@@ -278,6 +282,7 @@ def beyond(rig):
     rig.log("rewritten", names=[d.name for d in devices])
 
 
+@has_programs(PROTECTIONS)
 def damage(rig):
     """One donor's pages are swapped, altered and put back as they once were, again and again."""
     rig.cluster([0, 1, 1, 2, 2, 3, 3, 4])
@@ -358,6 +363,7 @@ def weigh_herd(rig, home, donors):
     rig.saw("S2", "bytes on local disk", in_all(home.status(), "disk_bytes"), "==", 0)
 
 
+@has_programs()
 def full(rig):
     """Donors and disk both run out, and then there is room again."""
     home, donors = rig.cluster([0, 1, 1, 2, 2, 3, 3], lend=16 * M, slab=2 * M, disk_limit=16 * M)
@@ -387,7 +393,7 @@ def full(rig):
 
 
 def freed(rig):
-    """Borrowers die in every way. One donor is sound, one has no disk, and one's disk fails."""
+    """Devices die in every way. One donor is sound, one has no disk, and one's disk fails."""
     no_offer = {"lend": 0}
     rig.cluster(
         [0, 0, 0, 1, 2, 3],
@@ -395,10 +401,9 @@ def freed(rig):
         special={0: no_offer, 1: no_offer, 2: no_offer, 4: {"park_limit": 0}},
     )
     home, crashing, restarting, sound, diskless, failing = rig.hosts
-    exits, killed, orphaned = (Program(rig, "hold", protection="3") for _ in range(3))
-    plain, unheard, reset, sleeper, crashed, unnoticed, rejoined = (
+    exits, plain, unheard, reset, sleeper, crashed, unnoticed, rejoined = (
         Device(rig, 8 * M, "3", host).do("fill")
-        for host in (home, home, home, home, crashing, restarting, restarting)
+        for host in (home, home, home, home, home, crashing, restarting, restarting)
     )
     for _ in range(30):
         young = Device(rig, 8 * M, "3").begin("fill")
@@ -407,17 +412,13 @@ def freed(rig):
     together(Host.status, rig.hosts)
     with sleeper.paused():
         failing.break_disk()
-        exits.die("a program exits", number=signal.SIGTERM)
-        killed.die("a program is killed", killed.pids()[0])
-        orphaned.die("a pager is killed")
+        exits.die("a device exits", number=signal.SIGTERM)
         plain.die("a device is killed")
         rig.lose([crashing, restarting])
         crashed.die("a device's host crashes")
         unnoticed.die("a device is killed while its agent restarts")
         restarting.start()
         rejoined.die("a device is killed after its agent has restarted")
-        until(lambda: not orphaned.pids(), 5)
-        rig.saw("G9", "processes that outlive their pager", orphaned.pids(), "==", [])
         sleep(1)
         with sound.cut("resetting"):
             reset.die(
@@ -443,6 +444,7 @@ def freed(rig):
         diskless.status()
 
 
+@has_programs()
 def figures(rig):
     """Each way of missing a copy must show at once. Repair is slowed, so that it cannot have ended."""
     home, donors = rig.cluster([0, 1, 2, 3], repair_rate=16 * M)
@@ -492,6 +494,7 @@ def figures(rig):
     rig.saw("F7", "unreachable_bytes afterwards", disk.figures()["unreachable_bytes"], "==", 0)
 
 
+@has_programs(PROTECTIONS)
 def maintenance(rig):
     """Drains with a loss in their midst, restarts, and a new secret, all under load."""
     home, donors = rig.cluster(THREE_IN_EACH_OF_FOUR_RACKS)
@@ -540,15 +543,15 @@ def maintenance(rig):
         )
 
 
+@has_programs()
 def contract(rig):
     """What `run` and `attach` promise besides the right bytes."""
     home, donors = rig.cluster([0, 1, 2, 3])
     paged = rig.tools / "paged"
 
-    def run(script, *options, text="", send=None, under=()):
+    def run(script, *options, text="", send=None):
         process = rig.spawn(
             "contract",
-            *under,
             SPILLWAY,
             "run",
             "--memory",
@@ -647,20 +650,7 @@ def contract(rig):
         return 0
 
     if control := pages_in_core(lambda script: shell("sh", "-c", script, cwd=rig.scratch)):
-        # A pager hears of dumps only in the first network namespace. From there, its pages go to its disk.
-        outside = ["nsenter", f"--net=/proc/{os.getppid()}/ns/net"]
-        rig.saw(
-            "G11",
-            "pages in the core",
-            pages_in_core(lambda script: run(script, under=outside)),
-            "==",
-            control,
-        )
-        if not rig.swap_areas:  # Under which no core is unfinished.
-            run(crash, "--partial-cores")  # Its pager hears of no dump.
-        for core in rig.scratch.glob("core*"):
-            says_so = b"IS INCOMPLETE" in core.read_bytes()
-            rig.saw("G17", "an unfinished core says so", says_so, "==", True)
+        rig.saw("G11", "pages in the core", pages_in_core(run), "==", control)
     modest.finish()
 
     guests = [Attached(rig, mode) for mode in ("heap", "churn", "shared")]
@@ -670,7 +660,7 @@ def contract(rig):
     for guest in guests:
         rig.saw(
             "G8",
-            f"the pager of {guest.name} carries on where the pages do not fit",
+            f"the `attach` of {guest.name} carries on where the pages do not fit",
             guest.alive(),
             "==",
             True,
@@ -680,20 +670,19 @@ def contract(rig):
         guest.process.terminate()
         rig.saw(
             "G8",
-            f"the status of the pager of {guest.name} once they fit",
+            f"the status of the `attach` of {guest.name} once they fit",
             until(lambda: guest.process.poll() is not None, 30) and guest.process.poll(),
             "==",
             0,
         )
         rig.log("let go", name=guest.name)
-    if not rig.swap_areas:
-        return rig.lose(donors)
     with contextlib.ExitStack() as stack:  # A page that was left in swap now hangs its program.
         for host in donors:
             stack.enter_context(host.paused())
         together(Program.finish, guests)
 
 
+@has_programs()
 def corners(rig):
     """The calls for which the documents make exceptions. No host fails."""
     rig.cluster([0, 1, 2, 3])
@@ -707,6 +696,7 @@ def corners(rig):
     Attached(rig, "uring", promise="B7")
 
 
+@has_programs()
 def crowded(rig):
     """Many threads change their mappings at once, with too few cores. No host fails."""
     rig.cluster([0, 1, 2, 3], lend=2048 * M)
@@ -809,6 +799,7 @@ def lend_at_home(rig, modes):
     return programs
 
 
+@has_programs()
 def loans(rig):
     """Local loans are called, while donors are well, silent or full."""
     home, donors = rig.cluster([0, 1, 2, 3], special={0: {"lend_locally": 1024 * M}})
@@ -829,10 +820,11 @@ def loans(rig):
         together(Program.finish, programs)
 
 
+@has_programs()
 def late_loans(rig):
-    """Local loans are called while their pager is stopped, and on a disk that has just turned slow."""
+    """Local loans are called while their `run` is stopped, and on a disk that has just turned slow."""
     home, donors = rig.cluster([0, 1, 2], ext4=(0,), special={0: {"lend_locally": 1024 * M}})
-    for name in "a stopped pager", "a slow disk and no donors":
+    for name in "a stopped `run`", "a slow disk and no donors":
         (program,) = lend_at_home(rig, ["hold"])
         if not home.status()["local_used_bytes"]:
             continue

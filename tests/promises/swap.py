@@ -1,8 +1,8 @@
-"""Programs on the machine's own swap, with the pager's faults, limits and verdicts.
+"""What only the machine's swap is held to, and the setting up of every scenario that has programs.
 
 A machine has one swap, so only the first host has programs, and they share its protection. All else
-on the machine shares that swap too. So nothing here kills or pauses the swap server, or goes beyond
-the fault model: revivals.py does the first to a volume and its block layer, and
+on the machine shares that swap too. So no scenario kills or pauses the swap server, or takes programs
+beyond the fault model: revivals.py does the first to a volume and its block layer, and
 test_swap_guests.py and tests/swap/test_server_faults.py do both in guests.
 """
 import contextlib
@@ -13,13 +13,10 @@ from time import sleep
 
 from harness import machine_swap
 
-from . import donor_disks, late_triggers, operations, pager_triggers, scenarios, triggers
-from . import attacks, fleet, volume_triggers
-from .rig import EVERYTHING, M, SPILLWAY, Attached, Device, Host, Program, together, until
-from .scenarios import PROTECTIONS, hold
-
-AREAS = [f"swap-{number}" for number in range(4)]
-SETTINGS = {"engine": "swap", "modelled": True, "swap_areas": len(AREAS)}
+from . import late_triggers, scenarios
+from .rig import AREAS, EVERYTHING, M, SPILLWAY, Attached, Device, Host, Program
+from .rig import has_programs, together, until
+from .scenarios import hold
 
 
 def swap_off():
@@ -49,40 +46,23 @@ def held_for_swap(donors):
     return sum(t["lent_bytes"] + t["parked_bytes"] for t in tenants)
 
 
-def on_swap(scenario, protections=PROTECTIONS):
-    def run(rig):
-        rig.swap_areas = AREAS
-        rig.common_settings = {**SETTINGS, "protection": rig.random.choice(protections)}
-        rig.trying("W1")
-        scenario(rig)
-        written = sum(b["pages_out"] for b in rig.hosts[0].status()["borrowers"] if b["name"] in AREAS)
-        rig.saw("W1", "pages that the areas took", written, ">", 0)
-
-    run.__name__, run.__doc__ = f"swap_{scenario.__name__}", scenario.__doc__
-    return run
+def is_needed_by(scenario):
+    return hasattr(scenario, "swap_protections")
 
 
-def in_parts(scenario):
-    """A table of calls in three scenarios, so that others who wait for the swap get their turn."""
-
-    def part(number, rows):
-        def run(rig):
-            rig.rows_of_calls = rows
-            scenario(rig)
-
-        run.__name__, run.__doc__ = f"{scenario.__name__}_{number}", scenario.__doc__
-        return run
-
-    return part(1, slice(8)), part(2, slice(8, 16)), part(3, slice(16, None))
+def play(scenario, rig):
+    """Plays one that has programs."""
+    rig.has_swap = True
+    protection = rig.random.choice(scenario.swap_protections)
+    rig.common_settings = {**rig.common_settings, "protection": protection}
+    rig.trying("W1")
+    scenario(rig)
+    written = sum(b["pages_out"] for b in rig.hosts[0].status()["borrowers"] if b["name"] in AREAS)
+    rig.saw("W1", "pages that the areas took", written, ">", 0)
 
 
-def signals(rig):
-    """The pager's scenario, whose commands are too small to page, and then a program that does."""
-    pager_triggers.signals(rig)
-    Program(rig, "heap")
-
-
-def freed(rig):
+@has_programs()
+def freed_programs(rig):
     """Programs page together, and die in every way. One outlives the others by 30 s."""
     _, donors = rig.cluster([0, 1, 2, 3], slab=M)
     programs = [Program(rig, "heap", wait=False) for _ in range(4)]
@@ -106,6 +86,7 @@ def freed(rig):
     rig.saw("B5", "what donors hold 30 s after the last program", held_for_swap(donors), "==", 0)
 
 
+@has_programs()
 def totals(rig):
     """Programs that fit their totals, while all donors are paused, cut off, slow and full in turn."""
     _, donors = rig.cluster([0, 1, 2], ext4=(1, 2), disk_limit=0)
@@ -129,7 +110,8 @@ def totals(rig):
     rig.settle()
 
 
-def reclaim_then_loss(rig):
+@has_programs()
+def reclaim_then_loss_under_a_program(rig):
     """Of a program's two donors one reclaims, and a second later the other dies."""
     _, (first, second, *spare) = rig.cluster([0, 1, 2, 3, 4])
     together(lambda h: h.lend(0), spare)
@@ -141,6 +123,7 @@ def reclaim_then_loss(rig):
     second.start()
 
 
+@has_programs()
 def herd_of_programs(rig):
     """A host's 25 containers spill at once, just after three empty donors have joined thirteen."""
     home, donors = rig.cluster([0] + [1, 2, 3, 4] * 4, slab=M, lend=256 * M)
@@ -151,11 +134,13 @@ def herd_of_programs(rig):
     scenarios.weigh_herd(rig, home, donors)
 
 
+@has_programs()
 def storm_under_programs(rig):
     """The storm, with the host's swap among the borrowers."""
     scenarios.storm(rig, lambda: [Program(rig, mode) for mode in ("heap", "shared")])
 
 
+@has_programs()
 def off_and_on(rig):
     """`spillway swap off` under load: with all donors silent, and then with no agent."""
     home, donors = rig.cluster([0, 1, 2, 3])
@@ -179,29 +164,7 @@ def off_and_on(rig):
     Program(rig, "heap")
 
 
-def hostile_container(rig):
-    """A container looks into its `run`, the agent and the server, and another borrows without end."""
-    rig.trying("X4")
-    home, _ = rig.cluster([0, 1, 2], slab=2 * M)
-    Program(rig, "heap")
-    run = home.words("run", "--memory", "48M")
-    for pid in "$$", home.process.pid, machine_swap.server_pid():
-        attacks.look_around(rig, run, pid)
-    attacks.start_glutton(rig, run)
-    own = lambda: next((c for c in home.status()["containers"] if c["name"] == "glutton"), {})
-    rig.saw("X4", "it is made to wait", until(lambda: own().get("waiting"), 60), "==", True)
-    sleep(2)
-    for promise in "X4", "F19":
-        rig.saw(promise, "what it has in swap", own().get("swapped_bytes"), "<=", (32 + 16) * M)
-    rig.saw("G6", "what it has resident", own().get("resident_bytes"), "<=", (48 + 8) * M)
-
-
-def local_user(rig):
-    """Another user gives orders to a donor of the swap, and passes it a socket that lingers."""
-    rig.trying("X5")
-    attacks.local_user(rig, lambda: Program(rig, "heap"))
-
-
+@has_programs()
 def loans_across_restarts(rig):
     """An agent restarts, with and without its runtime folder, while a loan can hardly leave."""
     home, donors = rig.cluster([0, 1, 2], ext4=(0,), special={0: {"lend_locally": 1024 * M}})
@@ -224,61 +187,12 @@ def loans_across_restarts(rig):
         program.finish()
 
 
-TWO_COPIES = ["2"]  # For scenarios whose programs have that under the pager.
-USING_THE_SWAP = [
-    on_swap(scenarios.disturb),
-    on_swap(scenarios.losses, TWO_COPIES),
-    on_swap(scenarios.double_losses, PROTECTIONS[1:]),
-    on_swap(scenarios.damage),
-    on_swap(scenarios.maintenance),
-    on_swap(donor_disks.old_disks),
-    on_swap(fleet.zones),
-    on_swap(fleet.loss_beside_a_slow_donor),
-    on_swap(operations.no_master, PROTECTIONS[:2]),
-] + [
-    on_swap(scenario, TWO_COPIES)
-    for scenario in (
-        scenarios.smoke,
-        scenarios.full,
-        scenarios.figures,
-        scenarios.contract,
-        scenarios.corners,
-        scenarios.crowded,
-        scenarios.loans,
-        scenarios.late_loans,
-        *in_parts(triggers.calls),
-        operations.found_containers,
-        pager_triggers.hooked_containers,
-        pager_triggers.next_jobs,
-        *in_parts(pager_triggers.rare_calls),
-        *in_parts(pager_triggers.rare_calls_amid_faults),
-        signals,
-        pager_triggers.stopped_jobs_loan,
-        late_triggers.late_calls,
-        late_triggers.waits_across_pauses,
-        freed,
-        totals,
-        reclaim_then_loss,
-        off_and_on,
-        herd_of_programs,
-        storm_under_programs,
-        hostile_container,
-        local_user,
-        loans_across_restarts,
-        late_triggers.nested_containers,
-        fleet.own_rack,
-        triggers.rejected,
-        volume_triggers.swamped_links,
-    )
-]
-# The rest have no programs, and so turn no swap on. Their agents lock the memory that they lend.
-ALL = USING_THE_SWAP + [
-    fleet.with_settings(scenario, f"swap_{scenario.__name__}", **SETTINGS)
-    for scenario in (
-        scenarios.storm,
-        scenarios.spike,
-        scenarios.herd,
-        scenarios.slow_disk,
-        scenarios.hung_disk,
-    )
+ALL = [
+    freed_programs,
+    totals,
+    reclaim_then_loss_under_a_program,
+    herd_of_programs,
+    storm_under_programs,
+    off_and_on,
+    loans_across_restarts,
 ]

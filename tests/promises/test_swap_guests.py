@@ -1,4 +1,4 @@
-"""The swap engine's scenarios that need a guest: they lose pages, or change the host. See swap_guests.sh."""
+"""The scenarios that need a guest: they lose pages, or change the host. See swap_guests.sh."""
 
 import shutil
 from pathlib import Path

@@ -1,5 +1,6 @@
 """The requests and faults behind bugs that Spillway has had, which random mixes seldom meet."""
 import contextlib
+import functools
 import os
 import struct
 import tempfile
@@ -7,12 +8,13 @@ from subprocess import DEVNULL
 from time import sleep
 
 from .nbd_rules import READ, TRIM, WRITE, Connection
-from .rig import M, Device, Host, Program, own_cgroup, shell, together, until, within
-from .scenarios import hold, in_all, lend_at_home
+from .rig import M, Device, Host, Program, has_programs, own_cgroup, shell, together, until, within
+from .scenarios import hold, in_all
 
 
+@has_programs()
 def calls(rig):
-    """Calls that have met bugs in the pager. No host fails."""
+    """Calls that paging has disturbed before. No host fails."""
     rig.cluster([0, 1, 2, 3])
     rig.log("fault", kind="crowded cores")
     os.environ["OUTER_CGROUP_PROCS"] = str(own_cgroup("memory") / "cgroup.procs")
@@ -32,15 +34,19 @@ def run_calls(rig, table, meanwhile=lambda: None):
             together(Program.finish, rig.borrowers[-4:])
 
 
-def paused_pager(rig):
-    """A pager is paused again and again while its program moves cold memory."""
-    rig.cluster([0, 1, 2, 3])
-    command = [rig.tools / "calls", "realloc_in_threads", rig.seed]
-    program = Program(rig, "realloc", command=command, promise="G2")
-    sleep(2)
-    for _ in range(10):
-        hold(0.2, program.paused())
-        sleep(0.1)
+def in_parts(scenario):
+    """A table of calls in three scenarios, so that others who wait for the swap get their turn."""
+
+    def part(number, rows):
+        @functools.wraps(scenario)
+        def run(rig):
+            rig.rows_of_calls = rows
+            scenario(rig)
+
+        run.__name__ = f"{scenario.__name__}_{number}"
+        return run
+
+    return part(1, slice(8)), part(2, slice(8, 16)), part(3, slice(16, None))
 
 
 def rolling_restart(rig):
@@ -69,6 +75,7 @@ def full_rack(rig):
     rig.settle()
 
 
+@has_programs()
 def rejected(rig):
     """A firewall rejects every connection to both holders for 12 s."""
     _, donors = rig.cluster([0, 1, 2])
@@ -456,23 +463,8 @@ def departed_clients(rig):
     rig.saw("N3", "a newcomer is served", replies == [(0, b"aaaa"), (0, b"")], "==", True)
 
 
-def loan_and_restart(rig):
-    """An agent restarts while a paused pager holds a loan, and is then asked to reclaim."""
-    home, _ = rig.cluster([0, 1, 2], special={0: {"lend_locally": 1024 * M}})
-    (program,) = lend_at_home(rig, ["hold"])
-    if home.status()["local_used_bytes"]:
-        with program.paused():
-            home.restart()
-            status = home.command("reclaim", "1T").returncode
-            held = int((program.cgroup() / "memory.usage_in_bytes").read_text()) > 72 * M
-            rig.saw(
-                "L3", "reclaim succeeds while the loan is held", held and not status, "==", False
-            )
-
-
 ALL = [
-    calls,
-    paused_pager,
+    *in_parts(calls),
     rolling_restart,
     full_rack,
     rejected,
@@ -496,5 +488,4 @@ ALL = [
     unread_logs,
     resource_limits,
     departed_clients,
-    loan_and_restart,
 ]

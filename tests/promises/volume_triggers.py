@@ -1,4 +1,4 @@
-"""The faults behind bugs 141 to 242 that are not the pager's, and those that planted bugs need."""
+"""The faults behind bugs 141 to 242 of volumes and donors, and those that planted bugs need."""
 import contextlib
 import os
 import socket
@@ -8,7 +8,7 @@ from time import sleep
 
 from .donor_disks import roll_back, snapshot
 from .nbd_rules import READ, TRIM, WRITE, Connection
-from .rig import M, Device, Host, now, shell, together, until
+from .rig import M, Device, Host, has_programs, now, shell, together, until
 from .scenarios import PROTECTIONS, hold, load
 from .triggers import reclaims_in_time
 
@@ -296,6 +296,7 @@ def bad_sectors(rig):
     rig.saw("B1", "pages with one sound copy each are read", replies == [(0, data)], "==", True)
 
 
+@has_programs()
 def swamped_links(rig):
     """A rack dies under load, and its repair shares narrow links with the clients."""
     links = {"rack_link": 40 * M, "link_file": str(rig.scratch / "links")}

@@ -1,4 +1,4 @@
-// The calls behind bugs that the pager has had. Each passes without a pager.
+// The calls behind bugs that Spillway has had. Each passes when nothing is paged.
 #include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/futex.h>
@@ -350,7 +350,7 @@ static void exit_word_is_cleared(void) {
   MUST(*word == 0);
 }
 
-// Unmapping cold pages makes the pager stop the other threads.
+// Cold pages are unmapped beside the other threads.
 static void* replace_cold_blocks(void* unused) {
   for (long page = 0; !done; page = (page + 16) % N) {
     MUST(mmap(cold + page * PAGE, 16 * PAGE, RW, PRIVATE | MAP_FIXED, -1, 0) != MAP_FAILED);

@@ -1,5 +1,5 @@
 // Makes memory cold, uses it in one of the ways that docs/limits.md and docs/shared-memory.md
-// except, and checks it. Each corner passes without a pager.
+// except, and checks it. Each corner passes when nothing is paged.
 #include "corners.h"
 
 #include <fcntl.h>
@@ -101,7 +101,7 @@ static void moves_under_a_debugger(void) {
   pid_t child = fork();
   if (!child) {
     make_cold(PRIVATE);
-    while (ptrace(PTRACE_TRACEME, 0, 0, 0)) {  // The pager may have it for a moment.
+    while (ptrace(PTRACE_TRACEME, 0, 0, 0)) {
       usleep(1000);
     }
     move_to_and_fro();

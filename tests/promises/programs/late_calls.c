@@ -1,4 +1,4 @@
-// The calls behind bugs 244 to 303. Each passes without a pager.
+// The calls behind bugs 244 to 303. Each passes when nothing is paged.
 #include <fcntl.h>
 #include <sys/epoll.h>
 #include <sys/prctl.h>
@@ -12,7 +12,7 @@ enum { DROPPABLE = 8, NOBODY = 65534 };
 
 static int ends[2];
 
-// Each move of cold pages makes the pager stop the other threads.
+// Cold pages are moved beside the other threads.
 static void* keep_moving(void* unused) {
   char* ballast = map(BALLAST, PRIVATE);
   for (long page = 0; !done; usleep(pick(8000))) {

@@ -1,4 +1,4 @@
-// The calls behind bugs 141 to 242. Each passes without a pager.
+// The calls behind bugs 141 to 242. Each passes when nothing is paged.
 #include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/io_uring.h>
@@ -31,7 +31,7 @@ static void* keep_pressing(void* unused) {
   return unused;
 }
 
-// Each move of cold pages makes the pager stop the other threads.
+// Cold pages are moved beside the other threads.
 static void* keep_moving(void* unused) {
   char* block = map(N, PRIVATE);
   fill(block, model, N);
@@ -49,7 +49,6 @@ static void use_twice_the_limit(void) {
   check(cold, model, BALLAST);
 }
 
-// The pager refuses a sharer without CLONE_UNTRACED.
 static pid_t start_sharer(int (*work)(void*), void* argument) {
   return clone(work, (char*)map(STACK, PRIVATE) + STACK * PAGE, CLONE_VM | CLONE_UNTRACED | SIGCHLD,
                argument);
