@@ -6,7 +6,7 @@ IMAGE := localhost/spillway:latest
 export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
 
 .PHONY: all test test-pager test-swap test-repeats test-long test-planted test-sanitized lint fuzz deb image \
-	test-package test-kubernetes audit promises demo bench bench-bound bench-bulk bench-faults bench-crowd bench-device bench-disks \
+	test-package test-kubernetes audit promises demo bench bench-bulk bench-faults bench-crowd bench-device bench-disks \
 	bench-disk-costs bench-block bench-loans bench-storms sim-chaos sim-fleet format clean
 
 all:
@@ -96,7 +96,7 @@ bench-faults bench-crowd: bench-%: all
 	@$(PYTHON) -m bench.$* $(OPTIONS)
 
 bench-bulk: all
-	@ninja -C build bare_workers bulk_job
+	@ninja -C build spillway_bench bulk_job
 	@$(PYTHON) -m bench.bulk $(OPTIONS)
 
 bench-loans: all
@@ -110,11 +110,6 @@ bench-disks: all
 bench-disk-costs: all
 	@$(INSTALL) bench
 	@$(PYTHON) -m bench.disk_costs $(OPTIONS)
-
-bench-bound: all
-	@$(INSTALL) workloads bench
-	@ninja -C build spillway_bench
-	@$(PYTHON) -m bench.bound $(OPTIONS)
 
 bench-block bench-device bench-storms: bench-%: all
 	@$(INSTALL) bench

@@ -1,5 +1,5 @@
-"""The cost of paging in bulk: Spillway's rates beside four bare workers', the cost of a page as
-the container grows, and random faults from eight threads against one. Needs root.
+"""The cost of paging in bulk: Spillway's rates beside the kernel's and raw TCP's, the cost of a page
+as the container grows, and random faults from eight threads against one. Needs root.
 """
 
 import argparse
@@ -9,18 +9,16 @@ import subprocess
 import sys
 import tomllib
 from functools import partial
-from pathlib import Path
 
-from harness import GIB, PAGE, SPILLWAY, Cluster
+from harness import GIB, PAGE, SPILLWAY, machine_swap
 from harness.container import Container
 from harness.puppet import PROGRAMS
 
 from .builds import named_build
-from .contenders import HOSTS, agent_usage, cpu_seconds, usage_since
-from .device import run_for_json
+from .device import raw_tcp
+from .paging_cluster import cpu_seconds_of, pages_read, paging_cluster
 from .table import print_table
 
-WORKERS = 4
 THREADS = 8
 OVERRUN = 2
 SIZES_OVERRUN = 1.2  # The copies of half of 32 GiB would not fit beside it on most machines.
@@ -37,9 +35,8 @@ def arguments(mode, threads, gib, options):
     return [mode, str(threads), str(int(gib * 1024)), str(options.seconds)]
 
 
-def bare_workers(mode, options):
-    return run_for_json(
-        [PROGRAMS / "bare_workers", *arguments(mode, WORKERS, options.gib, options)])
+def raw_stream(options):
+    return {"pages": raw_tcp(options.delay_us)["stream_bytes_per_second"] / PAGE, "seconds": 1}
 
 
 def kernel_alone(mode, options):
@@ -55,20 +52,19 @@ def under_spillway(program, mode, options, threads=THREADS, gib=None, overrun=OV
 
     gib = gib or options.gib
     command = [PROGRAMS / "bulk_job", *arguments(mode, threads, gib, options)]
-    with Cluster(hosts=HOSTS, lend="8G", delay_us=options.delay_us, program=program,
-                 **{"engine": "userfaultfd"} | options.set) as cluster, \
-            Container(cluster[0], int(gib * GIB / overrun) // PAGE * PAGE, command) as container:
+    with (paging_cluster(delay_us=options.delay_us, program=program, **options.set) as cluster,
+          Container(cluster[0], int(gib * GIB / overrun) // PAGE * PAGE, command) as container):
         next_line()
-        agents = {host: agent_usage(host) for host in cluster.hosts}
-        pager = cpu_seconds(container.process.pid)
+        cpu_before, pages_before = cpu_seconds_of(cluster), pages_read()
         print(file=container.process.stdin, flush=True)
         run = json.loads(next_line())
-        run |= usage_since(agents) | {"pager_cpu_seconds": cpu_seconds(container.process.pid) - pager}
+        if mode in ("read", "write"):  # Only the pages that were out count.
+            run["pages"] = pages_read() - pages_before
+        run |= {f"{who}_cpu_seconds": seconds - cpu_before[who]
+                for who, seconds in cpu_seconds_of(cluster).items()}
         outcome = container.finish()
     if outcome.status != 0:
         sys.exit(f"bulk_job gave status {outcome.status}: {outcome.log}")
-    if mode in ("read", "write"):  # Only the pages that were out count. Setting up reads none.
-        run["pages"] = outcome.report["paged_in_bytes"] // PAGE
     return run
 
 
@@ -80,7 +76,7 @@ def in_turn(label, contenders, options):
             run = contenders[name]()
             figures = {"pages/s": run["pages"] / run["seconds"]} | {
                 f"{who} µs": 1e6 * run[f"{who}_cpu_seconds"] / run["pages"]
-                for who in ("pager", "donor") if f"{who}_cpu_seconds" in run}
+                for who in ("host", "donors") if f"{who}_cpu_seconds" in run}
             runs[name].append(figures)
             print(f"{label}, {name}: {gib_a_second(figures)} GiB/s,",
                   ", ".join(f"{value:.1f} {unit}" for unit, value in figures.items()),
@@ -100,43 +96,35 @@ def gib_a_second(figures):
 
 def cpu_cells(figures):
     return [f"{figures[unit]:.1f}" if unit in figures else ""
-            for unit in ("pager µs", "donor µs")]
+            for unit in ("host µs", "donors µs")]
 
 
 def rates(options):
     rows = []
     for mode in ("fill", "fill-huge", "read", "write"):
-        references = {}
-        if mode != "fill-huge":
-            references["bare workers"] = partial(bare_workers, mode, options)
-        if mode.startswith("fill"):
-            references["kernel, no limit"] = partial(kernel_alone, mode, options)
+        references = ({"kernel, no limit": partial(kernel_alone, mode, options)}
+                      if mode.startswith("fill") else {"raw TCP": partial(raw_stream, options)})
         results = in_turn(mode, references | each_build(mode, options), options)
         first = next(iter(results.values()))
         rows += [[WORK[mode] * (figures is first), name, gib_a_second(figures),
                   f"{figures['pages/s'] / first['pages/s']:.0%}", *cpu_cells(figures)]
                  for name, figures in results.items()]
     print_table([f"bulk work over {options.gib:g} GiB", "", "GiB/s", "of the first",
-                 "CPU µs a page", "donors'"], rows)
-
-
-def available_gib():
-    fields = dict(line.split(":") for line in Path("/proc/meminfo").read_text().splitlines())
-    return int(fields["MemAvailable"].split()[0]) / 2**20
+                 "host's CPU µs a page", "donors'"], rows)
 
 
 def sizes(options):
     rows = []
     for mode in ("read", "write", "random"):
         for gib in options.sizes:
-            if available_gib() < 2 * gib:
+            if machine_swap.meminfo()["MemAvailable"] < 2 * gib * GIB:
                 rows.append([WORK[mode], f"{gib:g}", "NOT RUN: too little memory", "", "", ""])
                 continue
             builds = each_build(mode, options, gib=gib, overrun=SIZES_OVERRUN)
             rows += [[WORK[mode], f"{gib:g}", name, f"{figures['pages/s']:.0f}",
                       *cpu_cells(figures)]
                      for name, figures in in_turn(f"{mode} {gib:g} GiB", builds, options).items()]
-    print_table(["by the container's size", "GiB", "", "pages a second", "CPU µs a page",
+    print_table(["by the container's size", "GiB", "", "pages a second", "host's CPU µs a page",
                  "donors'"], rows)
 
 
@@ -144,7 +132,7 @@ def threads(options):
     one, many = (in_turn(f"random x{count}", each_build("random", options, threads=count), options)
                  for count in (1, THREADS))
     print_table([f"random faults over {options.gib:g} GiB", "threads", "a second",
-                 "of one thread's", "CPU µs a fault", "donors'"],
+                 "of one thread's", "host's CPU µs a fault", "donors'"],
                 [[name, count, f"{results[name]['pages/s']:.0f}",
                   f"{results[name]['pages/s'] / one[name]['pages/s']:.1f}x",
                   *cpu_cells(results[name])]

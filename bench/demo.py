@@ -48,7 +48,7 @@ def watch_and_kill_a_donor(cluster, container, peak, halfway_seconds):
     victim = None
     while container.running:
         seconds = time.monotonic() - start
-        remote = sum(area["remote_bytes"] for area in cluster[0].status()["borrowers"])
+        remote = cluster[0].borrowed()
         donors = "  ".join(f"{host}: {host.lent_bytes() // MIB if host.serving else 'dead'}"
                            for host in cluster.hosts[1:])
         show_progress(seconds, "on other hosts", remote, peak, donors)

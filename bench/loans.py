@@ -13,11 +13,12 @@ import sys
 import threading
 import time
 
-from harness import MIB, Cluster, wait_until
+from harness import MIB, wait_until
 from harness.cluster import Host
 from harness.container import Container
 from harness.puppet import PUPPET, Puppet
 
+from .paging_cluster import paging_cluster
 from .table import print_table
 
 DEADLINE_SECONDS = 2
@@ -53,8 +54,8 @@ def measure(count, trouble, options):
     os.sync()  # The file system is still discarding what the last cluster wrote.
     with contextlib.ExitStack() as cleanup:
         cluster = cleanup.enter_context(
-            Cluster(hosts=8, lend=0 if trouble == "pool full" else "4G", lend_locally="8G",
-                    engine="userfaultfd", loan_return_rate=options.return_rate))
+            paging_cluster(lend=0 if trouble == "pool full" else "4G", lend_locally="8G",
+                           loan_return_rate=options.return_rate))
         puppets = start_borrowers(cleanup, cluster[0], count, options)
         status = cluster[0].status()
         for puppet in puppets:

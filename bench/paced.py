@@ -10,9 +10,9 @@ from harness.puppet import PROGRAMS
 class Paced(Container):
     """Holds twice its limit, and computes for `computing_us` before each random fault."""
 
-    def __init__(self, host, limit_mib, computing_us, protection=None):
+    def __init__(self, host, limit_mib, computing_us):
         command = [PROGRAMS / "fault_timer", 2 * limit_mib, "paced", computing_us]
-        super().__init__(host, limit_mib * MIB, command, protection)
+        super().__init__(host, limit_mib * MIB, command)
 
     def wait_until_ready(self):
         if self.process.stdout.readline() != "ready\n":

@@ -7,20 +7,19 @@ import argparse
 import contextlib
 import time
 
-from harness import MIB, Cluster
+from harness import MIB
 from harness.container import Container
 from harness.throttle import throttled
 
 from .catalog import WORKLOADS
-from .contenders import HOSTS
+from .paging_cluster import paging_cluster
 from .reference import run_reference
 from .table import print_table
 
 
 @contextlib.contextmanager
 def slow_cluster(disks, rate):
-    with (Cluster(hosts=HOSTS, lend="8G", engine="userfaultfd") as cluster,
-          contextlib.ExitStack() as throttles):
+    with paging_cluster() as cluster, contextlib.ExitStack() as throttles:
         for host in cluster.hosts if disks != "shared" else ():
             host.configure(shared_disk=False)
             host.restart()

@@ -1,4 +1,4 @@
-// Latency and throughput of one volume, driven as the pager drives it. Every page read is checked.
+// Latency and throughput of one volume, with no device in front of it. Every page read is checked.
 
 #include <deque>
 #include <random>
