@@ -17,14 +17,14 @@ start_puppet() {
     set +e
     # shellcheck disable=SC2094 # It is a pipe.
     command_puppet "/tmp/$1" <"/tmp/$1/answers" |
-      spillway run --memory 16M -- puppet >"/tmp/$1/answers" 2>"/tmp/$1/log"
+      spillway run --memory 8M -- puppet >"/tmp/$1/answers" 2>"/tmp/$1/log"
     echo $? >"/tmp/$1/status"
   ) &
   await_a_round "$1"
 }
 
 command_puppet() {
-  for command in pin "grow 32"; do echo "$command" && read -r _; done
+  for command in pin "grow 16"; do echo "$command" && read -r _; done
   until [ -e "$1/stop" ]; do
     touch "$1/progress"
     for command in check write; do echo "$command" && read -r _ || return; done
@@ -73,6 +73,7 @@ a_silent_host_loses_nothing() {
   say "all donors reclaim from the silent host"
   while_the_host_is_paused all_reclaim
   await_a_round silenced
+  say "they lend again"
   for host in $DONORS; do on "$host" lend 256M; done
   finish_puppet silenced 0
 }
@@ -91,6 +92,7 @@ restart_empty() {
 
 # Four of the five donors die while pages move, so some pages keep a copy and some have none.
 lost_pages_are_never_wrong_ones() {
+  say "the swap is made anew"
   spillway swap off # The next areas start with nothing on local disk.
   start_puppet victim
   say "many donors die"

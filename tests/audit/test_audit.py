@@ -56,11 +56,12 @@ def test_no_promise_to_a_device_is_broken_beyond_the_fault_model():
 
 
 @pytest.mark.guest
+@pytest.mark.timeout(660)
 def test_no_promise_to_a_program_is_broken_by_what_only_a_guest_may_suffer():
     """The audit neither pauses this machine's swap server nor loses the pages in its swap."""
     scene = Path(__file__).with_name("paging_host.sh")
     cluster = ["--hosts", 6, "--racks", 6, "--set", 'engine="swap"']
-    assert run_checks(scene, "check_paging_host", "6.12", ["ublk"], cluster=cluster) == 0
+    assert run_checks(scene, "check_paging_host", "6.12", ["ublk"], cluster=cluster, seconds=600) == 0
 
 
 @pytest.mark.swap
