@@ -42,7 +42,10 @@ Status serve_until_signalled(const BlockOptions& options) {
   IdleDevice idle(options.size);
   TRY_ASSIGN(auto kernel, block::KernelDevice::create(options.folder, options.size, std::nullopt));
   TRY(kernel->serve(*loop, options.does_nothing ? static_cast<block::Device&>(idle) : volume));
-  auto started = std::async(std::launch::async, [&] { return kernel->start(); });
+  auto started = std::async(std::launch::async, [&]() -> Status {
+    TRY(kernel->start(block::kMaxRequestBytes));
+    return block::set_merging(kernel->node(), /*merges=*/true);
+  });
   while (started.wait_for(0s) != std::future_status::ready) {
     loop->turn(1ms);
   }

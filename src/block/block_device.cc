@@ -76,6 +76,7 @@ void BlockDevice::submit(Request request) {
   const size_t blockers = overlaps_.add(request) ? std::ranges::count_if(jobs_, blocks_it) : 0;
   blocked_jobs_ += blockers != 0 ? 1 : 0;
   Job& job = jobs_.emplace_back(Job{.request = std::move(request),
+                                    .arrival = clock_.now(),
                                     .blockers = blockers,
                                     .pieces = std::pmr::list<Piece>(&memory_)});
   job.position = std::prev(jobs_.end());

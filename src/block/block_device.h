@@ -39,6 +39,9 @@ class BlockDevice final : public Device {
   // The data of all writes that have not ended.
   uint64_t pending_write_bytes() const { return pending_write_bytes_; }
 
+  // When the oldest request that has not ended came; Instant::max() if there is none.
+  Instant oldest_arrival() const { return jobs_.empty() ? Instant::max() : jobs_.front().arrival; }
+
   // These end a client's requests soon, however long they would have waited. Each may fail, and a
   // write may have been carried out in part. No `done` may call them.
   void abandon_reads(const void* client);
@@ -72,6 +75,7 @@ class BlockDevice final : public Device {
 
   struct Job {
     Request request;
+    Instant arrival;
     std::pmr::list<Job>::iterator position;
     size_t blockers = 0;  // Earlier jobs that it conflicts with.
     size_t unfinished = 0;

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/text.h"
+#include "block/queue_settings.h"
 
 namespace spillway::block {
 namespace {
@@ -51,10 +52,10 @@ Status answer_fuse_init(const Fd& connection) {
           {.major = FUSE_KERNEL_VERSION,
            .minor = FUSE_KERNEL_MINOR_VERSION,
            .flags = FUSE_ASYNC_DIO | FUSE_BIG_WRITES | FUSE_MAX_PAGES,
-           .max_background = kMaxFuseTransfers,
-           .congestion_threshold = kMaxFuseTransfers,
-           .max_write = kMaxFuseTransferBytes,
-           .max_pages = kMaxFuseTransferBytes / kPageSize}};
+           .max_background = kMaxRequests,
+           .congestion_threshold = kMaxRequests,
+           .max_write = kMaxRequestBytes,
+           .max_pages = kMaxRequestBytes / kPageSize}};
   if (::write(connection.get(), &reply, sizeof(reply)) < 0) {
     return errno_failure("answer FUSE's first request");
   }
@@ -68,7 +69,7 @@ Result<Fd> mount_fuse_file(const Path& file) {
   TRY_ASSIGN(Fd connection, open_file("/dev/fuse", O_RDWR | O_NONBLOCK));
   const std::string options =
       fmt::format("fd={},rootmode={:o},user_id={},group_id={},max_read={}", connection.get(),
-                  S_IFREG, ::getuid(), ::getgid(), kMaxFuseTransferBytes);
+                  S_IFREG, ::getuid(), ::getgid(), kMaxRequestBytes);
   if (::mount("spillway", file.c_str(), "fuse.spillway",
               MS_NOATIME | MS_NODEV | MS_NOEXEC | MS_NOSUID, options.c_str()) != 0) {
     return errno_failure("mount {}", file.string());

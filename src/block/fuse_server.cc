@@ -11,12 +11,13 @@
 #include <cstring>
 
 #include "block/fuse_mount.h"
+#include "block/queue_settings.h"
 
 namespace spillway::block {
 namespace {
 
 // The spare ones are for discards, which come one at a time, and for questions about the file.
-constexpr size_t kFuseSlots = kMaxFuseTransfers + 2;
+constexpr size_t kFuseSlots = kMaxRequests + 2;
 constexpr uint64_t kAttributesValidSeconds = uint64_t{1} << 30;
 
 }  // namespace
@@ -36,7 +37,7 @@ static_assert(sizeof(FuseRequest) == sizeof(fuse_in_header) + sizeof(fuse_write_
 struct FuseServer::Slot {
   std::array<std::byte, kPageSize - sizeof(FuseRequest)> padding;
   FuseRequest request;
-  std::array<std::byte, kMaxFuseTransferBytes> data;
+  std::array<std::byte, kMaxRequestBytes> data;
 
   std::byte* before_data(size_t bytes) {
     return reinterpret_cast<std::byte*>(this) + offsetof(Slot, data) - bytes;
@@ -62,7 +63,7 @@ FuseServer::FuseServer(EventLoop& loop, const Fd& connection, Device& device, Lo
       device_(device),
       slots_(std::move(slots)),
       pin_(CommandRing::create_and_pin(1, slots_)),
-      retry_(loop.new_timer([this] { retry_shortened_reads(); })),
+      short_reads_(loop),
       after_replies_(loop.new_timer([this] { run_soft_interrupts(); })),
       unbound_socket_(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)) {
   if (!pin_) {  // A loop device is for hosts that may have no io_uring.
@@ -143,20 +144,9 @@ void FuseServer::on_done(Slot& slot, bool ok) {
     answer(slot, fuse_write_out{.size = request.write.size});
   } else if (ok) {
     reply(slot, 0, is_read ? request.read.size : 0);
-  } else if (is_read && request.read.size > kPageSize) {
-    // The kernel merges reads of neighbouring pages. After a short answer it completes those that
-    // it has and asks for the rest, which saves all that lie before the lost page.
-    request.read.size = round_up(request.read.size / 2, kPageSize);
-    shortened_reads_.push_back(&slot);
-    retry_->set_soon();
-  } else {
+  } else if (!is_read ||
+             !short_reads_.shorten(request.read.size, [this, &slot] { dispatch(slot); })) {
     reply(slot, EIO);
-  }
-}
-
-void FuseServer::retry_shortened_reads() {
-  for (Slot* const slot : std::exchange(shortened_reads_, {})) {
-    dispatch(*slot);
   }
 }
 

@@ -7,6 +7,7 @@
 #include "block/command_ring.h"
 #include "block/device.h"
 #include "block/locked_buffer.h"
+#include "block/short_reads.h"
 #include "os/event_loop.h"
 
 namespace spillway::block {
@@ -30,7 +31,6 @@ class FuseServer {
   void dispatch(Slot& slot);
   void submit(Slot& slot, Operation operation, uint64_t offset, uint64_t length);
   void on_done(Slot& slot, bool ok);
-  void retry_shortened_reads();
   template <typename Answer>
   void answer(Slot& slot, const Answer& body);
   // Sends the first `length` bytes of the slot's data, and frees the slot.
@@ -44,8 +44,7 @@ class FuseServer {
   LockedBuffer slots_;
   Result<CommandRing> pin_;
   std::vector<Slot*> free_;  // The one used last is used next, as it is in the processor's cache.
-  std::vector<Slot*> shortened_reads_;
-  std::unique_ptr<Timer> retry_;
+  ShortReads short_reads_;
   std::unique_ptr<Timer> after_replies_;
   Fd unbound_socket_;
   std::unique_ptr<EventLoop::Watch> watch_;  // None once the connection has ended.

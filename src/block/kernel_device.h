@@ -6,6 +6,7 @@
 
 #include "base/size.h"
 #include "block/device.h"
+#include "block/queue_settings.h"
 #include "os/event_loop.h"
 #include "os/file.h"
 
@@ -50,7 +51,8 @@ class KernelDevice {
   virtual Status serve(EventLoop& loop, Device& device) = 0;
   // Makes the device appear, or resumes its requests. Call it after each serve(), from another
   // thread while the loop turns: it blocks, and the kernel may wait for requests to be answered.
-  virtual Status start() = 0;
+  // `request_bytes` comes from request_bytes_for(). A device keeps what it first appeared with.
+  virtual Status start(uint32_t request_bytes) = 0;
 
   // For a device that nobody serves or ever will: has all requests fail, the waiting ones too. Its
   // node stays. Once this object has been destroyed, requests may wait again.

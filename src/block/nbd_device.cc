@@ -73,7 +73,7 @@ class NbdDevice final : public KernelDevice {
   int kept_descriptor() const override { return -1; }
   Path node() const override;
   Status serve(EventLoop& loop, Device& device) override;
-  Status start() override;
+  Status start(uint32_t request_bytes) override;
   Status fail_requests() override;
   Status remove() override;
 
@@ -142,14 +142,12 @@ Status NbdDevice::serve(EventLoop& loop, Device& device) {
   return {};
 }
 
-Status NbdDevice::start() {
+Status NbdDevice::start(uint32_t request_bytes) {
   if (record_.has_started()) {
     return {};
   }
   TRY_ASSIGN(const uint32_t number, find_number());
-  TRY(set_up_queue(nbd_node(number), {{"max_sectors_kb", kMaxNbdTransferBytes / kKiB},
-                                      {"io_timeout", kNbdTimeoutMilliseconds},
-                                      kNoMerging}));
+  TRY(set_up_queue(nbd_node(number), request_bytes, {{"io_timeout", kNbdTimeoutMilliseconds}}));
   // Only now, since udev reads it at once. The first socket would have kept that read for 30 s.
   TRY(resize_nbd(number, backend_, record_.size));
   return record_.note_started();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "block/queue_settings.h"
 #include "block/retry.h"
 #include "os/local_socket.h"
 
@@ -15,7 +16,7 @@ constexpr Duration kRestAfterRefusedReconnection = 5s;
 
 Result<std::unique_ptr<NbdServer>> NbdServer::start(EventLoop& loop, Reconnect reconnect,
                                                     Device& device) {
-  TRY_ASSIGN(LockedBuffer buffers, map_without_faults(size_t{kNbdTags} * kMaxNbdTransferBytes));
+  TRY_ASSIGN(LockedBuffer buffers, map_without_faults(size_t{kMaxRequests} * kMaxRequestBytes));
   std::unique_ptr<NbdServer> server(
       new NbdServer(loop, std::move(reconnect), device, std::move(buffers)));
   TRY(retry_while_busy([&] { return server->connect(); }));
@@ -27,12 +28,12 @@ NbdServer::NbdServer(EventLoop& loop, Reconnect reconnect, Device& device, Locke
       reconnect_(std::move(reconnect)),
       device_(device),
       buffers_(std::move(buffers)),
-      slots_(kNbdTags),
+      slots_(kMaxRequests),
       send_(loop.new_timer([this] { send(); })),
       connect_(loop.new_timer([this] { connect_again(); })) {
   finished_.reserve(slots_.size());
   for (Slot& slot : slots_) {
-    slot.data = buffers_.get() + free_.size() * kMaxNbdTransferBytes;
+    slot.data = buffers_.get() + free_.size() * kMaxRequestBytes;
     free_.push_back(&slot);
   }
 }
@@ -103,9 +104,9 @@ void NbdServer::receive() {
     }
     const nbd::Command command = slot.request.command;
     const size_t length = command == nbd::Command::kTrim ? 0 : uint32_t{slot.request.length};
-    if (slot.request.magic != nbd::kRequestMagic || length > kMaxNbdTransferBytes) {
+    if (slot.request.magic != nbd::kRequestMagic || length > kMaxRequestBytes) {
       spdlog::error("an NBD request is malformed, or the device's max_sectors_kb is over {}",
-                    kMaxNbdTransferBytes / kKiB);
+                    kMaxRequestBytes / kKiB);
       return drop_connection();
     }
     const iovec payload{slot.data, command == nbd::Command::kWrite ? length : 0};

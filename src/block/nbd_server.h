@@ -10,11 +10,6 @@
 
 namespace spillway::block {
 
-// These last as long as the device, so a server that takes over from an earlier version must be
-// able to meet that version's.
-constexpr uint16_t kNbdTags = 128;  // The driver's own number.
-constexpr uint32_t kMaxNbdTransferBytes = 128 * kKiB;
-
 // Serves a Device to the kernel's NBD driver, on the thread of an event loop. It has a buffer for
 // every tag, so no request waits behind another. If the kernel drops the socket, it gets another.
 class NbdServer {

@@ -9,17 +9,39 @@ namespace {
 // wait for room. This latency target is never missed, so it throttles no further than that.
 constexpr uint64_t kWritebackTargetMicroseconds = 1'000'000'000;
 
-}  // namespace
-
 // Not even SIGKILL ends the kernel's wait for the requests in flight. A thread of ours would keep a
 // killed server from ever exiting, so another process does the writing.
-Status set_up_queue(const Path& node, std::initializer_list<QueueSetting> own) {
-  std::string script = fmt::format("cd {}/queue; echo none >scheduler; echo {} >wbt_lat_usec",
-                                   sysfs_folder_of(node).string(), kWritebackTargetMicroseconds);
+Status run_in_queue_folder(const Path& node, std::string_view script) {
+  return run_to_end({"/bin/sh", "-e", "-c",
+                     fmt::format("cd {}/queue; {}", sysfs_folder_of(node).string(), script)});
+}
+
+std::string command_for_merging(bool merges) {
+  return fmt::format("echo {} >nomerges", merges ? 0 : 2);
+}
+
+}  // namespace
+
+Status set_up_queue(const Path& node, uint32_t request_bytes,
+                    std::initializer_list<QueueSetting> own) {
+  CHECK(request_bytes >= kPageSize && request_bytes <= kMaxRequestBytes);
+  // A driver's option may have given it more tags, or fewer. The kernel refuses to add any.
+  std::string script = fmt::format(
+      "echo none >scheduler; read tags <nr_requests; [ $tags -le {0} ] || echo {0} >nr_requests; "
+      "echo {1} >max_sectors_kb; {2}",
+      kMaxRequests, request_bytes / kKiB, command_for_merging(false));
   for (const auto& [name, value] : own) {
     script += fmt::format("; echo {} >{}", value, name);
   }
-  return run_to_end({"/bin/sh", "-e", "-c", script});
+  TRY(run_in_queue_folder(node, script));
+  const Status throttled =
+      run_in_queue_folder(node, fmt::format("echo {} >wbt_lat_usec", kWritebackTargetMicroseconds));
+  return throttled ? throttled
+                   : throttled.error().within("the kernel must be built with CONFIG_BLK_WBT");
+}
+
+Status set_merging(const Path& node, bool merges) {
+  return run_in_queue_folder(node, command_for_merging(merges));
 }
 
 }  // namespace spillway::block

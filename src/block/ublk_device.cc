@@ -112,7 +112,7 @@ class UblkDevice final : public KernelDevice {
   int kept_descriptor() const override { return -1; }
   Path node() const override { return number_ && record_.has_started() ? disk() : Path(); }
   Status serve(EventLoop& loop, Device& device) override;
-  Status start() override;
+  Status start(uint32_t request_bytes) override;
   Status fail_requests() override;
   Status remove() override;
 
@@ -133,8 +133,8 @@ class UblkDevice final : public KernelDevice {
 
 Status UblkDevice::add_to_kernel() {
   ublksrv_ctrl_dev_info info{.nr_hw_queues = 1,
-                             .queue_depth = kUblkTags,
-                             .max_io_buf_bytes = kMaxUblkTransferBytes,
+                             .queue_depth = kMaxRequests,
+                             .max_io_buf_bytes = kMaxRequestBytes,
                              .dev_id = kAnyUblkNumber,
                              .flags = kUblkRecovery,
                              .ublksrv_flags = record_.id};
@@ -153,7 +153,7 @@ Status UblkDevice::add_to_kernel() {
                               .physical_bs_shift = kShift,
                               .io_opt_shift = kShift,
                               .io_min_shift = kShift,
-                              .max_sectors = kMaxUblkTransferBytes / kSectorSize,
+                              .max_sectors = kMaxRequestBytes / kSectorSize,
                               .dev_sectors = record_.size / kSectorSize},
                     .discard = {.discard_granularity = kPageSize,
                                 .max_discard_sectors = kMaxUblkDiscardBytes / kSectorSize,
@@ -206,14 +206,14 @@ Status UblkDevice::serve(EventLoop& loop, Device& device) {
   return {};
 }
 
-Status UblkDevice::start() {
+Status UblkDevice::start(uint32_t request_bytes) {
   if (record_.has_started()) {
     return control_ublk(UBLK_CMD_END_USER_RECOVERY, number_.value());
   }
   TRY(control_ublk(UBLK_CMD_START_DEV, number_.value()));
   // One tag is never used. Linux 6.12 learns that a server has died by cancelling the command that
   // waits on a free tag; with none free, it would learn from a request's timeout of 30 s.
-  TRY(set_up_queue(disk(), {{"nr_requests", kUblkTags - 1}, kNoMerging}));
+  TRY(set_up_queue(disk(), request_bytes, {{"nr_requests", kMaxRequests - 1}}));
   return record_.note_started();
 }
 
@@ -226,7 +226,7 @@ Status UblkDevice::fail_requests() {
   Status failing =
       failing_server_.emplace(record_.size).start(std::bind_front(&UblkDevice::attach, this));
   if (failing) {
-    failing = start();
+    failing = start(kMaxRequestBytes);
   }
   if (!failing) {
     failing_server_.reset();

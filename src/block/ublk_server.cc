@@ -34,8 +34,8 @@ const ublksrv_io_desc& descriptor_in(const LockedBuffer& descriptors, uint16_t t
 }  // namespace
 
 Result<std::unique_ptr<UblkServer>> UblkServer::start(EventLoop& loop, Fd channel, Device& device) {
-  TRY_ASSIGN(LockedBuffer buffers, map_without_faults(size_t{kUblkTags} * kMaxUblkTransferBytes));
-  TRY_ASSIGN(CommandRing ring, CommandRing::create_and_pin(kUblkTags, buffers));
+  TRY_ASSIGN(LockedBuffer buffers, map_without_faults(size_t{kMaxRequests} * kMaxRequestBytes));
+  TRY_ASSIGN(CommandRing ring, CommandRing::create_and_pin(kMaxRequests, buffers));
   std::unique_ptr<UblkServer> server(
       new UblkServer(loop, std::move(channel), device, std::move(buffers), std::move(ring)));
   // In this order: if a process maps the descriptors and dies before it has fetched, Linux 6.12
@@ -54,19 +54,20 @@ UblkServer::UblkServer(EventLoop& loop, Fd channel, Device& device, LockedBuffer
       device_(device),
       buffers_(std::move(buffers)),
       ring_(std::move(ring)),
+      short_reads_(loop),
       send_(loop.new_timer([this] { send_commands(); })) {}
 
 // The kernel looks for partitions only if whoever fetches is privileged. Linux 6.12 does that on a
 // thread of this process, which could never exit if the process were killed meanwhile.
 Status UblkServer::fetch_all_tags() {
-  for (uint16_t tag = 0; tag < kUblkTags; ++tag) {
+  for (uint16_t tag = 0; tag < kMaxRequests; ++tag) {
     add_command(UBLK_IO_FETCH_REQ, tag, 0);
   }
   return without_cap_sys_admin([this] { return ring_.submit(); });
 }
 
 Status UblkServer::map_descriptors() {
-  const size_t size = round_up(kUblkTags * sizeof(ublksrv_io_desc), kPageSize);
+  const size_t size = round_up(kMaxRequests * sizeof(ublksrv_io_desc), kPageSize);
   void* const start = ::mmap(nullptr, size, PROT_READ, MAP_SHARED | MAP_POPULATE, channel_.get(),
                              UBLKSRV_CMD_BUF_OFFSET);
   if (start == MAP_FAILED) {
@@ -88,28 +89,32 @@ void UblkServer::receive() {
 
 void UblkServer::dispatch(uint16_t tag) {
   const ublksrv_io_desc& request = descriptor_in(descriptors_, tag);
-  const auto submit = [&](Operation operation) {
-    device_.submit({operation, request.start_sector * kSectorSize,
-                    uint64_t{request.nr_sectors} * kSectorSize, buffer_of(tag),
-                    [this, tag](bool ok) { finish(tag, ok); }, this});
-  };
+  lengths_[tag] = request.nr_sectors * kSectorSize;
   switch (ublksrv_get_op(&request)) {
     case UBLK_IO_OP_READ:
       loop_.stay_alert(Waiter::kWholeProgram);
-      return submit(Operation::kRead);
+      return submit(tag, Operation::kRead);
     case UBLK_IO_OP_WRITE:
-      return submit(Operation::kWrite);
+      return submit(tag, Operation::kWrite);
     case UBLK_IO_OP_DISCARD:
-      return submit(Operation::kDiscard);
+      return submit(tag, Operation::kDiscard);
     default:
       return finish(tag, /*ok=*/false);
   }
 }
 
+void UblkServer::submit(uint16_t tag, Operation operation) {
+  device_.submit({operation, descriptor_in(descriptors_, tag).start_sector * kSectorSize,
+                  lengths_[tag], buffer_of(tag), [this, tag](bool ok) { finish(tag, ok); }, this});
+}
+
 // The requests that finish in one turn of the loop share a system call.
 void UblkServer::finish(uint16_t tag, bool ok) {
-  const int32_t bytes = descriptor_in(descriptors_, tag).nr_sectors * kSectorSize;
-  add_command(UBLK_IO_COMMIT_AND_FETCH_REQ, tag, ok ? bytes : -EIO);
+  if (!ok && ublksrv_get_op(&descriptor_in(descriptors_, tag)) == UBLK_IO_OP_READ &&
+      short_reads_.shorten(lengths_[tag], [this, tag] { submit(tag, Operation::kRead); })) {
+    return;
+  }
+  add_command(UBLK_IO_COMMIT_AND_FETCH_REQ, tag, ok ? static_cast<int32_t>(lengths_[tag]) : -EIO);
   send_->set_soon();
 }
 
@@ -128,7 +133,7 @@ void UblkServer::send_commands() {
 }
 
 std::byte* UblkServer::buffer_of(uint16_t tag) const {
-  return buffers_.get() + size_t{tag} * kMaxUblkTransferBytes;
+  return buffers_.get() + size_t{tag} * kMaxRequestBytes;
 }
 
 }  // namespace spillway::block

@@ -1,17 +1,17 @@
 #pragma once
 
+#include <array>
+
 #include "base/size.h"
 #include "block/command_ring.h"
 #include "block/device.h"
 #include "block/locked_buffer.h"
+#include "block/queue_settings.h"
+#include "block/short_reads.h"
 #include "os/event_loop.h"
 
 namespace spillway::block {
 
-// These last as long as the device, so a server that takes over from an earlier version must be
-// able to meet that version's.
-constexpr uint16_t kUblkTags = 128;
-constexpr uint32_t kMaxUblkTransferBytes = 128 * kKiB;
 constexpr uint32_t kSectorSize = 512;  // The kernel's unit, whatever a device's blocks are.
 
 // Serves a Device as the one queue of a ublk device, on the thread of an event loop. Each tag has
@@ -29,6 +29,7 @@ class UblkServer {
   Status map_descriptors();
   void receive();
   void dispatch(uint16_t tag);
+  void submit(uint16_t tag, Operation operation);
   void finish(uint16_t tag, bool ok);
   void add_command(uint8_t number, uint16_t tag, int32_t result);
   void send_commands();
@@ -40,6 +41,8 @@ class UblkServer {
   LockedBuffer buffers_;
   LockedBuffer descriptors_;  // The kernel describes each tag's request here.
   CommandRing ring_;
+  std::array<uint32_t, kMaxRequests> lengths_{};  // How much of each tag's request is being served.
+  ShortReads short_reads_;
   std::unique_ptr<Timer> send_;
   std::unique_ptr<EventLoop::Watch> watch_;
   bool has_lost_tags_ = false;

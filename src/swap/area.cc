@@ -14,19 +14,21 @@ namespace spillway::swap {
 namespace {
 
 constexpr Duration kSwapOffCheckInterval = 20ms;
-// It needs no timer: a volume that holds pages wakes the loop at least each second.
-constexpr Duration kLossCheckInterval = 200ms;
+// After anything has happened. A volume that holds pages wakes the loop at least each second.
+constexpr Duration kCopiesCheckDelay = 100ms;
+constexpr Duration kRequestIsStalledAfter = 1s;
 // Donors that restart, reclaim or fall silent are replaced sooner. Limits do not give way to that.
 constexpr Duration kPassingLackOfRoom = 5s;
 // Writes that have failed wait no more, but the pool is still full.
 constexpr Duration kLackOfRoomLingers = 3s;
 
 // swapoff waits for every page that is being written, so in a full pool it would wait for ever.
-// The kernel keeps a page in memory if its write fails.
-void fail_writes_that_hold_up_swapoff(const block::BlockDevice& pages, WriteGate& gate,
-                                      Commons& commons) {
+// So may a change of merging, which then holds back the discards that would make room. The kernel
+// keeps a page in memory if its write fails.
+void fail_writes_that_hold_up_the_kernel(const block::BlockDevice& pages, WriteGate& gate,
+                                         Commons& commons, uint32_t area) {
   if (pages.lacks_room() &&
-      (commons.marks.is_being_turned_off() ||
+      (commons.marks.is_being_turned_off() || commons.read_merging.is_change_stuck(area) ||
        monotonic_now() < commons.renewal_signs.writes_may_fail_until.load())) {
     gate.fail_writes();
   }
@@ -51,7 +53,8 @@ Status Area::try_start(Fd kept) {
   std::future<Status> is_serving = serving->get_future();
   start_thread("swap-area", [this, serving] { serving->set_value(serve(*serving)); }).detach();
   TRY(is_serving.get());
-  TRY(device_->start());
+  TRY(device_->start(block::request_bytes_for(settings_.areas)));
+  commons_.read_merging.add_device(number_, device_->node());
   start_sweeping();
   spdlog::info("serving {} of swap on {}", format_size(settings_.area_size()),
                device_->node().string());
@@ -74,9 +77,12 @@ void Area::close() {
   closed_.get_future().wait();
 }
 
-void Area::look_for_unreadable_pages(Borrower& borrower) {
+void Area::check_copies(Borrower& borrower, const block::BlockDevice& pages) {
   const VolumeStats stats = borrower.stats();
-  commons_.unreadable_pages.note(number_, stats.lost_bytes != 0, stats.unreachable_bytes != 0);
+  // While pages are out of reach, any request may be for one of them.
+  const Duration patience = stats.unreachable_bytes != 0 ? 0s : kRequestIsStalledAfter;
+  commons_.read_merging.note(
+      number_, stats, pages.lacks_room() || pages.oldest_arrival() <= loop_->now() - patience);
   borrower.set_gives_up_stranded(stats.degraded_bytes + stats.unreachable_bytes != 0 &&
                                  commons_.marks.is_being_forced_off());
 }
@@ -117,13 +123,15 @@ Status Area::serve(std::promise<Status>& serving) {
                                                                  : FormattedDevice::Age::kNew);
   TRY(device_->serve(*loop_, formatted));
   serving.set_value({});
-  const auto swap_off_check =
-      loop_->new_timer([&] { fail_writes_that_hold_up_swapoff(pages, gate, commons_); });
-  Instant next_loss_check{};
+  const auto swap_off_check = loop_->new_timer(
+      [&] { fail_writes_that_hold_up_the_kernel(pages, gate, commons_, number_); });
+  bool copies_are_due = true;
+  const auto copies_check = loop_->new_timer([&] { copies_are_due = true; });
   while (!is_closing_) {
-    if (loop_->now() >= next_loss_check) {
-      next_loss_check = loop_->now() + kLossCheckInterval;
-      look_for_unreadable_pages(*borrower);
+    if (std::exchange(copies_are_due, false)) {
+      check_copies(*borrower, pages);
+    } else {
+      copies_check->set_no_later_than(loop_->now() + kCopiesCheckDelay);
     }
     loop_->turn(Duration::max());
     gate.advance();

@@ -8,9 +8,9 @@
 #include "block/kernel_device.h"
 #include "borrower/borrower.h"
 #include "swap/folder_marks.h"
+#include "swap/read_merging.h"
 #include "swap/renewal_signs.h"
 #include "swap/settings.h"
-#include "swap/unreadable_pages.h"
 #include "swap/write_gate.h"
 #include "sweep/swept_device.h"
 
@@ -22,7 +22,7 @@ struct Commons {
       : write_terms(terms),
         renewal_signs(signs),
         marks(servers_loop),
-        unreadable_pages(servers_loop),
+        read_merging(servers_loop, areas),
         donors(areas),
         disk(areas),
         all_counted(areas) {}
@@ -30,7 +30,7 @@ struct Commons {
   WriteTerms& write_terms;
   RenewalSigns& renewal_signs;
   FolderMarks marks;
-  UnreadablePages unreadable_pages;
+  ReadMerging read_merging;
   // The kernel chooses the area for each page, so none can be given a fixed part of the limits.
   Budget donors;
   Budget disk;
@@ -57,7 +57,7 @@ class Area {
   void note_counted();
   Status serve(std::promise<Status>& serving);
   void start_sweeping();
-  void look_for_unreadable_pages(Borrower& borrower);
+  void check_copies(Borrower& borrower, const block::BlockDevice& pages);
   void note_whether_room_lacks(bool lacks_room);
 
   const Settings settings_;

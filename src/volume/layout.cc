@@ -454,6 +454,9 @@ void Layout::add_to(VolumeStats& stats, Instant confirmed_since) const {
     const uint64_t lost =
         stripe.is_enough(left) ? uint64_t{stripe.unreadable_pages()} * page_size_ : bytes;
     stats.lost_bytes += lost;
+    const MemberMask good = left & answering & ~stripe.members_where(std::mem_fn(&Member::damaged));
+    const bool has_spare = std::cmp_greater(std::popcount(good), stripe.shape().data);
+    stats.spareless_bytes += has_spare ? lost : bytes;
     stats.unreachable_bytes += stripe.is_enough(left & answering) ? 0 : bytes - lost;
     stats.metadata_bytes += stripe.memory_bytes();
   });

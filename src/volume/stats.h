@@ -14,6 +14,7 @@ struct VolumeStats {
   uint64_t disk_bytes = 0;       // With a copy on local disk.
   uint64_t degraded_bytes = 0;   // With a copy that is gone, damaged, parked or not known to exist.
   uint64_t makeshift_bytes = 0;  // Placed otherwise than asked, for lack of hosts, racks or room.
+  uint64_t spareless_bytes = 0;  // Unreadable if one more of their copies fails, or already.
   uint64_t lost_bytes = 0;       // With too few copies left, or out of reach past a deadline.
   uint64_t unreachable_bytes = 0;  // Not lost, but too many of their donors are silent or refuse.
 

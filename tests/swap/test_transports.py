@@ -28,6 +28,12 @@ def test_a_device_outlives_its_servers(kernel, transport, seconds_without_server
                       [transport], cluster=None) == 0
 
 
+@pytest.mark.parametrize("kernel", ["6.12", pytest.param("7.x", marks=pytest.mark.long)])
+def test_ublk_delivers_the_merged_reads_in_front_of_a_lost_page(kernel):
+    assert run_checks("transports.sh", "create_device ublk; await_server; a_lost_page_among_eight_fails ...XXXXX",
+                      kernel, ["ublk"], cluster=None) == 0
+
+
 def test_nbd_gets_no_new_socket_while_the_kernel_still_reads_the_old():
     assert run_checks("transports.sh", "late_nbd_receiver_mixes_no_replies", "6.12", ["nbd"], cluster=None,
                       processors=2, programs=[shutil.which("chrt")], kernel_options="preempt=full oops=panic") == 0

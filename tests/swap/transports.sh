@@ -195,6 +195,17 @@ nbd_is_refused_where_its_receiver_is_hidden() {
   rmdir $DISK/device
 }
 
+# a_lost_page_among_eight_fails PATTERN: which of eight merged reads fail, if the fourth is lost.
+a_lost_page_among_eight_fails() {
+  say "a lost page"
+  printf 103 >$DISK/lost
+  await "! read_page 103"
+  [ "$(read_neighbours "$node" 100)" = ...X.... ] || fail "a new device merges requests"
+  echo 0 >"/sys/block/${node##*/}/queue/nomerges"
+  failed=$(read_neighbours "$node" 100)
+  [ "$failed" = "$1" ] || fail "of the merged reads, these failed: $failed"
+}
+
 dead_device_is_cleared() {
   say "a dead device"
   start_checker victim churn anonymous 64 limited

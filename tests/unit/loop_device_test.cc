@@ -75,7 +75,8 @@ class LoopDeviceTest : public testing::Test {
         *KernelDevice::open(folder_, Fd(::fcntl(kernel_->kept_descriptor(), F_DUPFD_CLOEXEC, 0)));
     disk_.waiting.clear();
     ASSERT_TRUE(kernel_->serve(*loop_, disk_));
-    ASSERT_TRUE(succeeds(begin([this] { return static_cast<bool>(kernel_->start()); })));
+    ASSERT_TRUE(
+        succeeds(begin([this] { return static_cast<bool>(kernel_->start(kMaxRequestBytes)); })));
   }
 
   std::shared_future<bool> begin(std::function<bool()> work) {
@@ -162,6 +163,8 @@ TEST_F(LoopDeviceTest, ReadsAndDiscardsPassAFloodOfWritesThatWaitForRoom) {
 
 TEST_F(LoopDeviceTest, ALostPageSparesTheReadsThatWereMergedInFrontOfIt) {
   disk_.lost_at = 5 * kPageSize;
+  ASSERT_TRUE(
+      succeeds(begin([this] { return static_cast<bool>(set_merging(kernel_->node(), true)); })));
   // Eight reads in one system call, of which five must succeed.
   EXPECT_TRUE(succeeds(shell(
       "fio --name=merged --filename=$D --direct=1 --ioengine=libaio --bs=4k --size=32k --iodepth=8 "

@@ -268,6 +268,20 @@ TEST_P(Faults, PagesAreUnreachableOnlyWhileTooManyOfTheirDonorsAreSilent) {
   EXPECT_TRUE(world_.run_until([&] { return volume_.stats().unreachable_bytes == 0; }, 5s));
 }
 
+TEST_P(Faults, PagesLackASpareBeforeTheyAreUnreachable) {
+  EXPECT_EQ(volume_.stats().spareless_bytes, 0);
+  bool lacked_a_spare = false;
+  for (size_t i = 0; i < cluster_.size(); ++i) {
+    cluster_.crash(i);
+    world_.run_for(5ms);
+    const VolumeStats stats = volume_.stats();
+    EXPECT_TRUE(stats.unreachable_bytes == 0 || lacked_a_spare);
+    EXPECT_GE(stats.spareless_bytes, stats.unreachable_bytes + stats.lost_bytes);
+    lacked_a_spare |= stats.spareless_bytes != 0;
+  }
+  EXPECT_TRUE(lacked_a_spare);
+}
+
 TEST_P(Faults, DrainingNeverLowersProtection) {
   const size_t victim = busiest();
   cluster_.donor(victim).drain();

@@ -17,6 +17,8 @@ target_link_libraries(hold_folder PRIVATE program_kit)
 add_executable(page_checker page_checker.cc)
 target_link_libraries(page_checker PRIVATE program_kit)
 
+add_executable(read_neighbours read_neighbours.cc)
+
 add_executable(sparse_writer sparse_writer.cc)
 target_link_libraries(sparse_writer PRIVATE program_kit)
 

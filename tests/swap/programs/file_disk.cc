@@ -8,7 +8,8 @@
 // A server writes its process id to FOLDER/pid at once, and to FOLDER/serving once it has started
 // the device, whose path is then in FOLDER/node. It keeps writes waiting while FOLDER/hold-writes
 // exists, and all requests while FOLDER/hold-all does; FOLDER/held says how many. When FOLDER/cut
-// appears, it shuts its sockets down.
+// appears, it shuts its sockets down. If FOLDER/lost holds a page's number, reads of that page
+// fail.
 
 #include <fcntl.h>
 #include <sys/socket.h>
@@ -16,6 +17,7 @@
 
 #include <deque>
 
+#include "base/text.h"
 #include "block/kernel_device.h"
 #include "os/run_to_end.h"
 #include "os/threads.h"
@@ -51,6 +53,7 @@ class FileDisk final : public Device {
   void poll() {
     holds_writes_ = exists("hold-writes");
     holds_all_ = exists("hold-all");
+    lost_page_ = parse_number<uint64_t>(read_file("lost").value_or(""));
     if (::unlink("cut") == 0) {
       for (int descriptor = STDERR_FILENO + 1; descriptor < kMostDescriptors; ++descriptor) {
         ::shutdown(descriptor, SHUT_RDWR);
@@ -76,7 +79,9 @@ class FileDisk final : public Device {
   bool carry_out(const Request& request) const {
     const auto length = static_cast<ssize_t>(request.length);
     if (request.operation == Operation::kRead) {
-      return ::pread(file_.get(), request.data, length, request.offset) == length;
+      const bool is_lost = lost_page_ && *lost_page_ * kPageSize >= request.offset &&
+                           *lost_page_ * kPageSize < request.offset + request.length;
+      return !is_lost && ::pread(file_.get(), request.data, length, request.offset) == length;
     }
     if (request.operation == Operation::kWrite) {
       return ::pwrite(file_.get(), request.data, length, request.offset) == length;
@@ -90,12 +95,13 @@ class FileDisk final : public Device {
   size_t reported_held_ = SIZE_MAX;
   bool holds_writes_ = false;
   bool holds_all_ = false;
+  std::optional<uint64_t> lost_page_;
   std::unique_ptr<Timer> work_;
   std::unique_ptr<Timer> poll_;
 };
 
 Status start(KernelDevice& device) {
-  TRY(device.start());
+  TRY(device.start(kMaxRequestBytes));
   TRY(replace_file("node", device.node().string()));
   return replace_file("serving", std::to_string(::getpid()));
 }
