@@ -18,5 +18,6 @@ int main(int argc, char** argv) {
     bench::add_library_command(program);
     bench::add_block_command(program);
     bench::add_load_command(program);
+    bench::add_freeing_command(program);
   });
 }

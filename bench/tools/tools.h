@@ -12,6 +12,7 @@ void add_raw_command(Command program);
 void add_library_command(Command program);
 void add_block_command(Command program);
 void add_load_command(Command program);
+void add_freeing_command(Command program);
 
 // An object with the count and the quantiles in microseconds.
 std::string to_json(const Histogram& latencies);
