@@ -109,7 +109,8 @@ class Slabs {
 
   static Status map_segment(std::byte* start) {
     const int id = ::shmget(IPC_PRIVATE, kSlabBytes, 0600);
-    const bool is_mapped = ::shmat(id, start, SHM_REMAP) == start && ::shmctl(id, SHM_LOCK, {}) == 0;
+    const bool is_mapped =
+        ::shmat(id, start, SHM_REMAP) == start && ::shmctl(id, SHM_LOCK, {}) == 0;
     const Status mapped = is_mapped ? Status() : errno_failure("map a locked segment");
     ::shmctl(id, IPC_RMID, nullptr);
     return mapped;

@@ -120,7 +120,7 @@ Status Agent::start_lending() {
                              .disk_limit = config_.park_limit,
                              .site = config_.donor.site,
                              .slab_folder = slab_folder_of(config_)};
-  TRY_ASSIGN(system_, SystemEnvironment::create(loop_, system));
+  TRY_ASSIGN(system_, SystemEnvironment::create(loop_, system, SystemEnvironment::Lends::kYes));
   config_.donor.is_own_volume = [this](VolumeId id) { return roster_ && roster_->lists(id); };
   TRY_ASSIGN(donor_, Donor::start(system_->environment(), config_.donor));
   offer_.emplace(loop_, *donor_, local_loans_, config_.governor, config_.watched_cgroup);

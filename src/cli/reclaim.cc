@@ -20,6 +20,11 @@ Result<int> reclaim(const ReclaimOptions& options) {
         "time. It comes back as soon as they are; `spillway status` shows what is overdue",
         format_size(report.overdue_bytes));
   }
+  if (report.is_late) {
+    return failure(
+        "the memory is back, but late. The agent may have been short of processors, or the host of "
+        "huge pages");
+  }
   return 0;
 }
 

@@ -45,7 +45,7 @@ inline constexpr std::array kDonorFigures = {
     FIGURE(leases_expired, kCounter, "Volumes that fell silent for a whole lease."),
     FIGURE(slabs_ousted, kCounter, "Slabs asked of volumes with more than their fair share."),
     FIGURE(reclaims, kCounter, "Reclaims, whether asked for or automatic."),
-    FIGURE(late_reclaims, kCounter, "Reclaims that overran, waiting for a disk or a borrower."),
+    FIGURE(late_reclaims, kCounter, "Reclaims whose memory was not all back within 2 s."),
     FIGURE(reclaimed_bytes, kCounter, "Memory that reclaims gave back to the system in time."),
     FIGURE(dropped_bytes, kCounter, "Silent volumes' slabs deleted by forget or by their age."),
     FIGURE(rejected_connections, kCounter, "Connections closed for a wrong secret or a bad frame."),

@@ -79,6 +79,7 @@ void describe(ReclaimReport& report, auto&& field) {
   field("parked_bytes", report.parked_bytes);
   field("overdue_bytes", report.overdue_bytes);
   field("took_ns", report.took);
+  field("is_late", report.is_late);
 }
 
 void describe(VolumeStats& stats, auto&& field) {

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "container/cgroups/cgroup.h"
+#include "os/huge_page_memory.h"
 
 namespace spillway::doctor {
 namespace {
@@ -22,10 +23,10 @@ Path nearest_existing(Path path) {
 
 Findings check_huge_pages() {
   Findings findings;
-  const Path huge_pages = "/sys/kernel/mm/transparent_hugepage/enabled";
-  if (read_file(huge_pages).value_or("").find("[never]") != std::string::npos) {
-    findings.push_back(warning("without huge pages, giving lent memory back is ten times slower",
-                               fmt::format("echo madvise >{}", huge_pages.string())));
+  if (!may_have_huge_pages()) {
+    findings.push_back(warning(
+        "without huge pages, giving lent memory back takes 8 processors a second for each 30 GB",
+        "echo madvise >/sys/kernel/mm/transparent_hugepage/enabled"));
   }
   return findings;
 }

@@ -10,6 +10,8 @@ namespace spillway {
 namespace {
 
 constexpr Duration kStep = 2ms;
+// By when the system must have the memory. `reclaim_deadline` leaves it the last part of this.
+constexpr Duration kPromisedTime = 2s;
 // How long a volume has to answer a recall before the donor looks elsewhere.
 constexpr Duration kAnswerTime = 100ms;
 // Most answers take less than this, and are not worth a write to disk.
@@ -246,6 +248,7 @@ void Reclaimer::finish(Request request) {
   stats.reclaimed_bytes += report.freed_bytes;
   if (report.overdue_bytes != 0) {
     late_target_ = request.target;
+    report.is_late = true;
     ++stats.late_reclaims;
     spdlog::error("a reclaim is late: {} stays lent until {}its borrowers have moved their pages",
                   format_size(report.overdue_bytes),
@@ -254,10 +257,21 @@ void Reclaimer::finish(Request request) {
   ledger_.env().memory.after_returns(
       [this, alive = std::weak_ptr(alive_), finished = std::move(request)]() mutable {
         if (!alive.expired()) {
-          finished.report.took = clock_.now() - finished.start;
-          finished.done(finished.report);
+          report_return(finished);
         }
       });
+}
+
+// The system has the memory by now. On small pages that can take longer than all the rest.
+void Reclaimer::report_return(Request& request) {
+  ReclaimReport& report = request.report;
+  report.took = clock_.now() - request.start;
+  if (report.took > kPromisedTime && !std::exchange(report.is_late, true)) {
+    ++ledger_.stats().late_reclaims;
+    spdlog::error("a reclaim was late: the system had its {} back only after {} ms",
+                  format_size(report.freed_bytes), report.took / 1ms);
+  }
+  request.done(report);
 }
 
 // This also takes back the recalls that turned out not to be needed.

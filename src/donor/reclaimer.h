@@ -20,7 +20,7 @@ namespace spillway {
 //
 // A donor that writes through has nothing to save first. If another's disk cannot save in time what
 // is unsaved, or there is none, the reclaim is late: it reports so at the deadline, and goes on
-// until the rest has been saved or moved.
+// until the rest has been saved or moved. It is late too if the system is slow to take the memory.
 class Reclaimer {
  public:
   using Done = std::function<void(const ReclaimReport&)>;
@@ -65,6 +65,7 @@ class Reclaimer {
   void seize_saved_slabs(uint64_t target);
   void pursue_overdue(Instant now);
   void finish(Request request);
+  void report_return(Request& request);
 
   Ledger& ledger_;
   Clock& clock_;

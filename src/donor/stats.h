@@ -14,6 +14,7 @@ struct ReclaimReport {
   uint64_t parked_bytes = 0;   // The part of that which went to disk.
   uint64_t overdue_bytes = 0;  // Not back by the deadline, since its pages are on no disk here.
   Duration took{};
+  bool is_late = false;  // Memory is overdue, or the system got it later than is promised.
 };
 
 struct DonorStats {

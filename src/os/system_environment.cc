@@ -11,10 +11,12 @@
 namespace spillway {
 
 Result<std::unique_ptr<SystemEnvironment>> SystemEnvironment::create(EventLoop& loop,
-                                                                     const SystemOptions& options) {
+                                                                     const SystemOptions& options,
+                                                                     Lends lends) {
   std::unique_ptr<SystemEnvironment> system(new SystemEnvironment(loop));
   system->network_ = std::make_unique<TcpNetwork>(loop);
-  system->memory_ = std::make_unique<HugePageMemory>(loop);
+  system->memory_ = std::make_unique<HugePageMemory>(
+      loop, lends == Lends::kYes ? HugePageMemory::kDonorsWorkers : 0);
   auto disk = std::make_unique<DirectDisk>(loop, options.disk_directory, options.disk_limit);
   if (!options.slab_folder.empty()) {
     if (const Status kept = disk->keep_in(options.slab_folder); !kept) {

@@ -33,12 +33,15 @@ struct SystemOptions {
 };
 
 // The real world: TCP, a disk with direct I/O, and memory on huge pages, all reporting to one
-// event loop, which must outlive it. It starts threads only when disk or memory are first used,
-// with all signals blocked.
+// event loop, which must outlive it. Its threads take no signals.
 class SystemEnvironment {
  public:
+  // Only the memory of one that lends may be used.
+  enum class Lends : uint8_t { kNo, kYes };
+
   static Result<std::unique_ptr<SystemEnvironment>> create(EventLoop& loop,
-                                                           const SystemOptions& options);
+                                                           const SystemOptions& options,
+                                                           Lends lends = Lends::kNo);
 
   Environment environment() {
     return {loop_, *network_, *disk_, *memory_, *random_, link_model_.get()};

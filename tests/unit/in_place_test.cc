@@ -79,7 +79,7 @@ TEST(InPlace, ASlowPeerNeverSeesWhatTheHeapHoldsNext) {
 
 TEST(InPlace, ASlowPeerNeverSeesASlabsNextTenant) {
   const auto loop = *EventLoop::create();
-  HugePageMemory memory(*loop);
+  HugePageMemory memory(*loop, 1);
   const Sockets sockets;
   auto slab = *memory.allocate(kHugePageSize);
   const MutableBytes page = slab->bytes().first(kPageSize);

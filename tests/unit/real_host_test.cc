@@ -22,8 +22,8 @@ constexpr Duration kLongEnough = 20s;
 
 struct RealHost {
   explicit RealHost(LinkOptions links = {})
-      : system(
-            *SystemEnvironment::create(*loop, {testing::TempDir(), kGiB, {}, std::move(links)})) {}
+      : system(*SystemEnvironment::create(*loop, {testing::TempDir(), kGiB, {}, std::move(links)},
+                                          SystemEnvironment::Lends::kYes)) {}
 
   void run_until(const bool& done) const {
     for (const Instant end = loop->now() + kLongEnough; !done && loop->now() < end;) {
