@@ -112,10 +112,11 @@ groups:
           runbook: docs/alerts.md#spillwaypageoutsblocked
 
       - alert: SpillwayContainerStalled
-        expr: spillway_volume_stall_seconds > 60
+        expr: spillway_container_waiting == 1
+        for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.name }} on {{ $labels.instance }} has been stalled for a minute: {{ $labels.reason }}."
+          summary: "{{ $labels.name }} on {{ $labels.instance }} has been waiting for swap for a minute."
           runbook: docs/alerts.md#spillwaycontainerstalled
 
       - alert: SpillwayBorrowerSilent

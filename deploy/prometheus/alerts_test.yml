@@ -50,11 +50,11 @@ tests:
               summary: job on sick has pages with no copy left.
               runbook: docs/alerts.md#spillwaypagesunreadable
 
-  - name: one wait of over a minute fires, and many short ones do not
+  - name: a container that waits for a minute fires, and one that goes on does not
     interval: 1m
     input_series:
-      - {series: 'spillway_volume_stall_seconds{instance="sick"}', values: 0 30 90 0}
-      - {series: 'spillway_volume_stall_seconds{instance="well"}', values: 0 30 30 30}
+      - {series: 'spillway_container_waiting{instance="sick"}', values: 0 1 1 0}
+      - {series: 'spillway_container_waiting{instance="well"}', values: 0 1 0 1}
     promql_expr_test:
       - {<<: *none, eval_time: 1m}
       - eval_time: 2m

@@ -118,8 +118,7 @@ Result<int> run_in(const engine::RunOptions& options, const Cgroup& cgroup) {
   if (!record.kill_reason.empty()) {
     spdlog::critical("{}", record.kill_reason);
   }
-  return engine::finish(options, {.engine = EngineKind::kSwap,
-                                  .outcome = outcome,
+  return engine::finish(options, {.outcome = outcome,
                                   .wall = wall,
                                   .killed = !record.kill_reason.empty(),
                                   .summary = summary_of(record.stats, wall),
@@ -164,57 +163,46 @@ void give_limit_back_after_swap_off(const Cgroup& cgroup, const Path& agent,
   }
 }
 
-class SwapEngine final : public engine::Engine {
- public:
-  Result<int> run(const engine::RunOptions& options) override {
-    if (!options.trace.empty() || options.demand_only) {
-      return failure(R"(--trace and --demand-only need an agent with engine = "userfaultfd")");
-    }
-    return engine::in_new_cgroup(options, std::bind_front(run_in, options));
-  }
-
-  Status attach(const engine::AttachOptions& options,
-                const std::function<void()>& attached) override {
-    const Path& agent = options.borrower.agent_socket;
-    TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(options.cgroup));
-    TRY_ASSIGN(const Fd claim, cgroup.claim());
-    AttachRequest request = request_for(cgroup, options.borrower, Supervisor::kAttach);
-    request.bundle = options.bundle.empty() ? Path() : std::filesystem::absolute(options.bundle);
-    request.resident = options.sizes.resident;
-    request.total = options.sizes.total;
-    request.total_multiple = options.sizes.total_multiple;
-    const sigset_t stop_signals = engine::block_stop_signals();
-    TRY(ask_restarting_agent<Attached>(agent, request));
-    spdlog::info("attached to {}", options.cgroup.string());
-    attached();
-    engine::serve(cgroup,
-                  {.is_empty = [&] { return cgroup.is_empty(); },
-                   .let_go = [&] { return bring_home(cgroup, agent, request); }},
-                  stop_signals);
-    drop_dead_swap_cache(cgroup);
-    if (const std::optional<Record> record = load_record(cgroup.folder())) {
-      if (!record->kill_reason.empty()) {
-        spdlog::critical("{}", record->kill_reason);
-      }
-      // It may have been removed, or be too full. But no later agent is to take it on.
-      const Result<Detached> answer =
-          ask_agent<Detached>(agent, DetachRequest{request.cgroup, request.cgroup_id});
-      const Result<Meter> meter = Meter::open(cgroup);
-      if (!answer && answer.error().code == kAgentAway && meter &&
-          meter->usage().needed <= record->configured) {
-        restore(cgroup, *record);
-      }
-    } else {
-      give_limit_back_after_swap_off(cgroup, agent, request);
-    }
-    return {};
-  }
-};
-
 }  // namespace
 
-std::unique_ptr<engine::Engine> make_engine() {
-  return std::make_unique<SwapEngine>();
+Result<int> run(const engine::RunOptions& options) {
+  return engine::in_new_cgroup(options, std::bind_front(run_in, options));
+}
+
+Status attach(const engine::AttachOptions& options, const std::function<void()>& attached) {
+  const Path& agent = options.borrower.agent_socket;
+  TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(options.cgroup));
+  TRY_ASSIGN(const Fd claim, cgroup.claim());
+  AttachRequest request = request_for(cgroup, options.borrower, Supervisor::kAttach);
+  request.bundle = options.bundle.empty() ? Path() : std::filesystem::absolute(options.bundle);
+  request.resident = options.sizes.resident;
+  request.total = options.sizes.total;
+  request.total_multiple = options.sizes.total_multiple;
+  const sigset_t stop_signals = engine::block_stop_signals();
+  TRY(ask_restarting_agent<Attached>(agent, request));
+  spdlog::info("attached to {}", options.cgroup.string());
+  attached();
+  engine::serve(cgroup,
+                {.is_empty = [&] { return cgroup.is_empty(); },
+                 .let_go = [&] { return bring_home(cgroup, agent, request); }},
+                stop_signals);
+  drop_dead_swap_cache(cgroup);
+  if (const std::optional<Record> record = load_record(cgroup.folder())) {
+    if (!record->kill_reason.empty()) {
+      spdlog::critical("{}", record->kill_reason);
+    }
+    // It may have been removed, or be too full. But no later agent is to take it on.
+    const Result<Detached> answer =
+        ask_agent<Detached>(agent, DetachRequest{request.cgroup, request.cgroup_id});
+    const Result<Meter> meter = Meter::open(cgroup);
+    if (!answer && answer.error().code == kAgentAway && meter &&
+        meter->usage().needed <= record->configured) {
+      restore(cgroup, *record);
+    }
+  } else {
+    give_limit_back_after_swap_off(cgroup, agent, request);
+  }
+  return {};
 }
 
 }  // namespace spillway::adviser

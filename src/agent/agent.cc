@@ -66,15 +66,14 @@ std::function<void(const Status&)> answer_with(const ControlServer::Reply& reply
 
 Result<std::unique_ptr<Agent>> Agent::start(EventLoop& loop, AgentConfig config) {
   std::unique_ptr<Agent> agent(new Agent(loop, std::move(config)));
-  if (agent->has_to_do_with_swap()) {
-    TRY(agent->swap_fitness_.take_privileges());
-  }
+  TRY(agent->swap_fitness_.take_privileges());
   if (!agent->config_.pid_file.empty()) {
     TRY_ASSIGN(agent->pid_file_, claim_pid_file(agent->config_.pid_file));
   }
   TRY(make_directories(agent->config_.terms.system.disk_directory));
   TRY(agent->find_rack());
   TRY(agent->start_lending());
+  agent->start_swap();
   TRY(agent->start_discovery());
   TRY(agent->start_serving());
   return agent;
@@ -132,18 +131,13 @@ Status Agent::start_lending() {
   return {};
 }
 
-bool Agent::has_to_do_with_swap() const {
-  return config_.terms.engine == EngineKind::kSwap || has_the_swap(config_.socket);
-}
-
-void Agent::start_swap_engine() {
+void Agent::start_swap() {
+  swap_.emplace(loop_, config_.swap, swap_fitness_);
   // Other hosts take the machine's swap only when asked, but a discovered container cannot ask.
   const bool is_wanted_now =
       !config_.attach_scope.roots.empty() ||
       (!config_.swap.modelled && (config_.names_engine || config_.swap.page_whole_host));
-  if (config_.terms.engine != EngineKind::kSwap) {
-    swap_->turn_off_once_unused();
-  } else if (is_wanted_now) {
+  if (is_wanted_now) {
     awaits_first_swap_ = !config_.attach_scope.roots.empty() && !swap::folder::is_created();
     is_starting_ = awaits_first_swap_;
     // Each container is told again if this fails.
@@ -164,17 +158,7 @@ bool Agent::is_starting() {
 }
 
 Status Agent::start_discovery() {
-  swap_.emplace(loop_, config_.swap, swap_fitness_);
-  if (has_to_do_with_swap()) {
-    start_swap_engine();
-  }
-  ContainerDiscovery::Found found;
-  if (config_.terms.engine == EngineKind::kSwap) {
-    found = std::bind_front(&SwapContainers::admit_if_new, &*swap_containers_);
-  } else {
-    launcher_.emplace(loop_, config_);
-    found = std::bind_front(&Launcher::launch_if_new, &*launcher_);
-  }
+  const auto found = std::bind_front(&SwapContainers::admit_if_new, &*swap_containers_);
   for (const Path& root : config_.attach_scope.roots) {
     TRY_ASSIGN(discoveries_.emplace_back(),
                ContainerDiscovery::start(loop_, root, config_.attach_scope, found));
@@ -188,7 +172,7 @@ Status Agent::start_serving() {
                                              fmt::format("{} at {}", config_.donor.site.host,
                                                          config_.donor.listen.to_string())));
   folder_cleanup_.emplace(loop_, config_.terms.system.disk_directory);
-  roster_.emplace(system_->environment(), local_loans_, *records_);
+  roster_.emplace(system_->environment(), *records_);
   membership_.emplace(
       loop_, config_.membership, Candidate{donor_->address(), config_.donor.site.rack},
       [this] { publish_terms(); }, std::bind_front(&Agent::hear_rack, this));
@@ -248,7 +232,7 @@ Status Agent::reload() {
 }
 
 void Agent::prepare_to_stop() {
-  if (swap_containers_ && !swap_containers_->list().empty()) {
+  if (!swap_containers_->list().empty()) {
     is_calling_loans_ = true;
     local_loans_.reclaim(UINT64_MAX, [this](const Result<uint64_t>& freed) {
       is_calling_loans_ = false;
@@ -286,25 +270,21 @@ void Agent::publish_terms() {
   roster_->set_terms(std::move(terms));
 }
 
-void Agent::attach(AttachRequest request, const Launcher::Done& done) {
+void Agent::attach(AttachRequest request, const SwapContainers::Done& done) {
   const Result<Path> cgroup = Cgroup::find(request.cgroup, request.cgroup_id);
   if (!cgroup) {
     return done(cgroup.error());
   }
   request.cgroup = *cgroup;
-  // Only a `run` or an `attach` of the swap engine has a supervisor.
-  const bool is_for_swap =
-      !launcher_ || (swap_containers_ && request.supervisor != Supervisor::kNone);
-  return is_for_swap ? swap_containers_->admit(request, done) : launcher_->launch(request, done);
+  swap_containers_->admit(request, done);
 }
 
-void Agent::detach(const DetachRequest& request, const Launcher::Done& done) {
+void Agent::detach(const DetachRequest& request, const SwapContainers::Done& done) {
   const Result<Path> cgroup = Cgroup::find(request.cgroup, request.cgroup_id);
   if (!cgroup) {
     return done(cgroup.error());
   }
-  const bool is_for_swap = !launcher_ || (swap_containers_ && adviser::load_either_record(*cgroup));
-  return is_for_swap ? swap_containers_->let_go(*cgroup, done) : launcher_->let_go(*cgroup, done);
+  swap_containers_->let_go(*cgroup, done);
 }
 
 void Agent::obey(const Message& request, const ControlServer::Reply& reply) {
@@ -354,31 +334,30 @@ std::string Agent::swap_obstacle() const {
 void Agent::report(std::function<void(const HostStatus&)> done) {
   roster_->survey([this, done = std::move(done)](const std::vector<BorrowerStatus>& borrowers) {
     const std::vector<TenantStats> tenants = donor_->tenants();
-    done(
-        {.site = config_.donor.site,
-         .listen = donor_->address().to_string(),
-         .metrics = metrics_ ? metrics_->address().to_string() : "",
-         .version = SPILLWAY_VERSION,
-         .protocol = kProtocolVersion,
-         .secrets = fingerprints_of(config_.terms.secrets),
-         .slab_bytes = config_.donor.slab_size,
-         .peers = roster_->terms().candidates.size(),
-         .peers_stale = membership_->is_stale(),
-         .starting = is_starting(),
-         .draining = offer_->is_draining(),
-         .swap_lacks_server = swap_->lacks_server(),
-         .swap_lacks_standby = swap_->lacks_standby(),
-         .swap_obstacle = swap_obstacle(),
-         .needs_restart = needs_restart(),
-         .needs_swap_off = swap_->holds_back(wanted_swap_),
-         .donor = donor_->stats(),
-         .local_loans = local_loans_.stats(),
-         .tenants = tenants,
-         .lent_to = hosts_of(tenants, metrics_ ? metrics_->address().port : 0),
-         .holdings = holdings_of(tenants),
-         .borrowers = borrowers,
-         .containers = swap_containers_ ? swap_containers_->list() : std::vector<ContainerStatus>(),
-         .totals = totals_of(roster_->totals(), borrowers)});
+    done({.site = config_.donor.site,
+          .listen = donor_->address().to_string(),
+          .metrics = metrics_ ? metrics_->address().to_string() : "",
+          .version = SPILLWAY_VERSION,
+          .protocol = kProtocolVersion,
+          .secrets = fingerprints_of(config_.terms.secrets),
+          .slab_bytes = config_.donor.slab_size,
+          .peers = roster_->terms().candidates.size(),
+          .peers_stale = membership_->is_stale(),
+          .starting = is_starting(),
+          .draining = offer_->is_draining(),
+          .swap_lacks_server = swap_->lacks_server(),
+          .swap_lacks_standby = swap_->lacks_standby(),
+          .swap_obstacle = swap_obstacle(),
+          .needs_restart = needs_restart(),
+          .needs_swap_off = swap_->holds_back(wanted_swap_),
+          .donor = donor_->stats(),
+          .local_loans = local_loans_.stats(),
+          .tenants = tenants,
+          .lent_to = hosts_of(tenants, metrics_ ? metrics_->address().port : 0),
+          .holdings = holdings_of(tenants),
+          .borrowers = borrowers,
+          .containers = swap_containers_->list(),
+          .totals = totals_of(roster_->totals(), borrowers)});
   });
 }
 

@@ -7,7 +7,6 @@
 #include "agent/container_discovery.h"
 #include "agent/control_server.h"
 #include "agent/dead_page_watch.h"
-#include "agent/launcher.h"
 #include "agent/metrics_server.h"
 #include "agent/offer_keeper.h"
 #include "agent/roster.h"
@@ -51,13 +50,12 @@ class Agent {
   void hear_rack(const std::string& rack);
   Status start_lending();
   Status start_serving();
-  bool has_to_do_with_swap() const;
-  void start_swap_engine();
+  void start_swap();
   Status start_discovery();
   Status serve_metrics(const Address& address);
   void publish_terms();
-  void attach(AttachRequest request, const Launcher::Done& done);
-  void detach(const DetachRequest& request, const Launcher::Done& done);
+  void attach(AttachRequest request, const SwapContainers::Done& done);
+  void detach(const DetachRequest& request, const SwapContainers::Done& done);
   void obey(const Message& request, const ControlServer::Reply& reply);
   std::vector<std::string> needs_restart() const;
   std::string swap_obstacle() const;
@@ -83,8 +81,6 @@ class Agent {
   std::unique_ptr<MetricsServer> metrics_;
   SwapFitness swap_fitness_{config_};
   std::optional<SwapHost> swap_;
-  // This or the next, by the engine. Both, if the swap has outlasted a change to the pager.
-  std::optional<Launcher> launcher_;
   std::optional<SwapContainers> swap_containers_;
   std::optional<DeadPageWatch> dead_page_watch_;
   std::vector<std::unique_ptr<ContainerDiscovery>> discoveries_;

@@ -16,7 +16,7 @@ AttachScope::QosClass qos_class_of(const Path& cgroup) {
   return AttachScope::QosClass::kGuaranteed;
 }
 
-// One that has asked to be paged gets its pager from the hook, which also reports any mistakes.
+// One that has asked to be paged is admitted by the hook, which also reports any mistakes.
 bool has_chosen_for_itself(const Path& bundle_directory) {
   const Result<oci::Bundle> bundle = oci::read_bundle(bundle_directory);
   if (!bundle) {

@@ -7,7 +7,7 @@
 
 namespace spillway {
 
-// The containers that get a pager without asking for one: the setting `attach_under`.
+// The containers that are paged without asking: the setting `attach_under`.
 struct AttachScope {
   enum class QosClass : uint8_t { kAny, kGuaranteed, kBurstable };
 

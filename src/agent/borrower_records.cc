@@ -213,7 +213,7 @@ std::string BorrowerRecords::encode(BorrowerRecord record) const {
 }
 
 void BorrowerRecords::save(const Key& key, const BorrowerRecord& record) {
-  if (!record.enrolment.donors.empty() || record.loan_bytes != 0) {
+  if (!record.enrolment.donors.empty()) {
     disk_scribe_.change(durable_ / key, encode(record));
   }
   save_until_reboot(key, record);

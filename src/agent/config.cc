@@ -8,6 +8,7 @@
 
 #include "adviser/fence.h"
 #include "agent/settings_reader.h"
+#include "base/removed_pager.h"
 #include "block/kernel_device.h"
 #include "os/service_manager.h"
 
@@ -138,14 +139,22 @@ void read_serf(SettingsReader& in, AgentConfig& config) {
   }
 }
 
-// Accepted so that older files stay valid.
-void read_former_settings(SettingsReader& in, DonorOptions& donor) {
-  bool ignored = false;
-  in.flag("write_behind", ignored);
-  in.size("unsaved_floor", donor.unsaved_limit);
-  Path board;
-  in.path("disk_board", board);
-  donor.disk_is_shared = !board.empty();
+// An operator who has one of these learns more than that it is unknown.
+void refuse_removed_settings(SettingsReader& in) {
+  constexpr auto kRemedies = std::to_array<std::pair<const char*, std::string_view>>(
+      {{"pager_cpus", kPagerWasRemoved},
+       {"trust_io_uring", kPagerWasRemoved},
+       {"partial_cores", kPagerWasRemoved},
+       {"write_behind", "it has been removed, and had no effect. Leave it out"},
+       {"overtime_seconds", "it has been removed, and had no effect. Leave it out"},
+       {"disk_copy", "it has been removed. Leave it out; donors hold every copy"},
+       {"disk_board", "it has been removed. Set `shared_disk = true` instead"},
+       {"unsaved_floor", "it has been removed. Set `unsaved_limit` instead"}});
+  for (const auto& [key, remedy] : kRemedies) {
+    if (in.has(key)) {
+      in.reject(key, remedy);
+    }
+  }
 }
 
 void read_lending(SettingsReader& in, AgentConfig& config) {
@@ -172,7 +181,6 @@ void read_lending(SettingsReader& in, AgentConfig& config) {
   if (!donor.has_disk) {  // For Ledger::find_disk_for().
     config.park_limit = config.terms.system.disk_limit;
   }
-  read_former_settings(in, donor);
   in.size("unsaved_limit", donor.unsaved_limit);
   in.flag("shared_disk", donor.disk_is_shared);
 }
@@ -193,8 +201,6 @@ void read_reclaiming(SettingsReader& in, AgentConfig& config) {
   in.flag("keep_active_cache", config.governor.keep_active_cache);
   in.number("pressure_percent", config.governor.pressure_percent, 0, 100);
   in.seconds("calm_seconds", config.governor.calm_period);
-  uint32_t ignored = 0;  // Accepted so that older files stay valid.
-  in.number("overtime_seconds", ignored, 0, UINT32_MAX);
   in.path("watch_cgroup", config.watched_cgroup);
   if (const auto memory = read_memory(config.watched_cgroup); !memory) {
     in.reject("watch_cgroup", memory.error().message);
@@ -207,17 +213,6 @@ void read_borrowing(SettingsReader& in, Terms& terms) {
   in.path("disk_directory", terms.system.disk_directory);
   in.size("disk_limit", terms.system.disk_limit);
   read_parsed<Protection>(in, "protection", terms.protection);
-  bool disk_copy = false;
-  in.flag("disk_copy", disk_copy);
-  if (disk_copy) {
-    in.reject("disk_copy",
-              "it could lose pages when a single donor reclaims or fails. Remove it; donors then "
-              "hold every copy");
-  }
-  in.parsed("engine", [&](std::string_view name) -> Status {
-    TRY_ASSIGN(terms.engine, parse_engine(name));
-    return {};
-  });
   in.size("borrow_limit", terms.borrow_limit);
   in.size("repair_rate", terms.repair_rate);
   if (terms.repair_rate < kMiB) {
@@ -232,7 +227,13 @@ void read_swap(SettingsReader& in, AgentConfig& config) {
   swap::Settings& swap = config.swap;
   swap.host = config.donor.site.host;
   swap.agent_socket = config.socket;
-  config.names_engine = in.has("engine");
+  in.parsed("engine", [&](std::string_view name) -> Status {
+    if (name != "swap") {
+      return failure("{}", name == "userfaultfd" ? kPagerWasRemoved : R"(expected "swap")");
+    }
+    config.names_engine = true;
+    return {};
+  });
   in.flag("kubelet_allows_swap", config.kubelet_allows_swap);
   swap.size = std::max<uint64_t>(kLeastDefaultSwap, ::sysconf(_SC_PHYS_PAGES) * kPageSize);
   in.number("swap_areas", swap.areas, 1, kMaxSwapAreas);
@@ -289,6 +290,7 @@ void read_link_model(SettingsReader& in, LinkOptions& links) {
 Result<AgentConfig> parse_config(const Path& file, std::string_view text) {
   AgentConfig config{.file = file, .text = std::string(text)};
   TRY(SettingsReader::read(file, text, [&](SettingsReader& in) {
+    refuse_removed_settings(in);
     read_identity(in, config);
     in.path("secret_file", config.secret_file);
     read_membership(in, config.membership);
@@ -299,9 +301,6 @@ Result<AgentConfig> parse_config(const Path& file, std::string_view text) {
     read_swap(in, config);
     read_attach_scope(in, config.attach_scope);
     in.number("total_multiple", config.total_multiple, 0, kMaxTotalMultiple);
-    read_parsed<Cpus>(in, "pager_cpus", config.pager_cpus);
-    in.flag("trust_io_uring", config.trust_io_uring);
-    in.flag("partial_cores", config.partial_cores);
     in.flag("compressed_tier", config.swap.compressed_tier);
     read_serf(in, config);
     read_link_model(in, config.terms.system.links);

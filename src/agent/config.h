@@ -21,9 +21,9 @@ struct AgentConfig {
   std::optional<Address> metrics;
   DonorOptions donor;  // With no rack, if Serf is to supply it.
   uint64_t park_limit = 1024 * kGiB;
-  Terms terms{.engine = EngineKind::kSwap};  // But for the candidates, which membership supplies.
-  bool names_engine = false;                 // Otherwise the host may be meant only to lend.
-  bool kubelet_allows_swap = false;          // Believed only while no kubelet can be examined.
+  Terms terms;                       // But for the candidates, which membership supplies.
+  bool names_engine = false;         // Otherwise the host may be meant only to lend.
+  bool kubelet_allows_swap = false;  // Believed only while no kubelet can be examined.
   swap::Settings swap;
   MembershipOptions membership;
   Governor::Settings governor;
@@ -37,15 +37,6 @@ struct AgentConfig {
   // journal/containers.md.
   AttachScope attach_scope;
   uint32_t total_multiple = 8;  // Zero for no total.
-  // Bounds the processor time that a pager takes from its neighbours: 0.95 CPUs for `jvm` under a
-  // cap of 1, against 1.99. Off because faults then wait, and that job took 66 s, not 22. Turn it
-  // on where neighbours matter more than the paged job. See journal/cpu-cap.md.
-  Cpus pager_cpus;
-  // Both are off. They go to the pagers that this agent starts: pager/options.h says what each
-  // gains and risks, and when to turn it on. See journal/restricted-rings.md and
-  // journal/what-the-kernel-does-not-tell.md.
-  bool trust_io_uring = false;
-  bool partial_cores = false;
 };
 
 // Reads the file, and the secrets that it names. An error gives the line and the setting.

@@ -17,10 +17,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Nothing tells of a pager that has let go, so the search is also repeated unprompted.
+// Nothing tells of an `attach` that has let go, so the search is also repeated unprompted.
 constexpr Duration kLongestRest = 1s;
 constexpr Duration kShortestRest = 2ms;
-// A process may enter a cgroup whose pager is just leaving, having seen it empty.
+// A process may enter a cgroup whose `attach` is just leaving, having seen it empty.
 constexpr Duration kRecheckFor = 2s;
 constexpr Duration kRecheckEvery = 10ms;
 
@@ -61,8 +61,8 @@ bool any_beneath(const Path& cgroup, int depth,
   return false;
 }
 
-// As when it got its limit late. No process may have two pagers.
-bool has_pager_only_beneath(const Path& top) {
+// As when it got its limit late. No process may be in two paged containers.
+bool is_paged_only_beneath(const Path& top) {
   bool has = false;
   (void)for_each_cgroup(top, [&](const Path& cgroup) { has = has || is_paged(cgroup); });
   return has && !is_paged(top);
@@ -139,8 +139,8 @@ void ContainerDiscovery::consider(const Path& path) {
   }
 }
 
-// If one that keeps its processes in cgroups of its own did not count, it would have no pager, or
-// any number of them, each with a borrow limit of its own.
+// If one that keeps its processes in cgroups of its own did not count, it would not be paged, or
+// would count as many containers, each with limits of its own.
 bool ContainerDiscovery::is_container(const Path& path) const {
   if (!has_limit(path)) {
     return false;
@@ -150,7 +150,7 @@ bool ContainerDiscovery::is_container(const Path& path) const {
   }
   const bool is_known = scope_.runtime_has_container_in(path);
   std::error_code gone;
-  return !has_pager_only_beneath(path) &&
+  return !is_paged_only_beneath(path) &&
          any_beneath(fs::canonical(path, gone), 1, [&](pid_t member, const Path& inner, int depth) {
            return is_known || depth_in_cgroup_namespace(member, inner, "memory") == depth;
          });

@@ -12,7 +12,7 @@
 
 namespace spillway {
 
-// Finds the containers beneath a cgroup that have no pager. A container is a cgroup with a memory
+// Finds the containers beneath a cgroup that are not paged. A container is a cgroup with a memory
 // limit and processes of its own, together with all beneath it; so a pod, which has a limit but
 // keeps its processes in its containers, is not one. A container that manages cgroups of its own
 // may keep its processes in those. It is one all the same if it is the root of their cgroup
@@ -21,7 +21,7 @@ namespace spillway {
 // It has a thread, because reading a cgroup can block, and the agent's loop serves page-ins.
 class ContainerDiscovery {
  public:
-  // From the loop, again and again for as long as the container has no pager.
+  // From the loop, again and again for as long as the container is not paged.
   using Found = std::function<void(const AttachRequest&)>;
 
   // `root` need not exist yet. The loop must outlive this object, and not turn after it.

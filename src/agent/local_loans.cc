@@ -8,7 +8,7 @@ namespace spillway {
 namespace {
 
 constexpr Duration kLoanDeadline = 2s;
-// The rest of the deadline is for noticing the shortage, for attaching to processes, and slack.
+// The rest of the deadline is for noticing the shortage, and slack.
 constexpr Duration kTimeForPagingOut = 1400ms;
 // The host's donor may need 0.8 s of the same disk to save what it has lent: see WriteBehind. It
 // is late if it has to wait, so half as much again is kept for it.
@@ -71,11 +71,10 @@ Duration LocalLoans::time_for_donors() const {
   return std::chrono::milliseconds(to_spare / per_millisecond) / kDonorTimeDivisor;
 }
 
-void LocalLoans::note(Id id, std::string name, const LocalLoan& loan, Grant grant, Wake wake) {
+void LocalLoans::note(Id id, std::string name, const LocalLoan& loan, Grant grant) {
   Account& account = accounts_[id];
   account.name = std::move(name);
   account.grant = std::move(grant);
-  account.wake = std::move(wake);
   account.loan = loan;
   review_->set_soon();
 }
@@ -138,7 +137,6 @@ void LocalLoans::review() {
   }
   share();
   send_grants();
-  wake_debtors();
   if (std::ranges::any_of(accounts_, [](const auto& entry) {
         return entry.second.loan.held > entry.second.granted;
       })) {
@@ -166,15 +164,6 @@ void LocalLoans::send_grants() {
   }
 }
 
-// Only its pager can give a loan back, and the host's need comes before whoever has stopped that.
-void LocalLoans::wake_debtors() {
-  for (auto& [id, account] : accounts_) {
-    if (account.loan.held > account.granted && account.wake && account.wake()) {
-      spdlog::warn("resumed the stopped pager of {}, whose local loan is called", account.name);
-    }
-  }
-}
-
 // The first container has the disk measured. After that, only a wish for a loan is worth the wear.
 void LocalLoans::review_gauge() {
   bool in_demand = !gauge_->has_measured() && !accounts_.empty();
@@ -195,7 +184,7 @@ void LocalLoans::check_deadline(Account& account) {
       spdlog::info("{} has given its local loan back", account.name);
     }
   } else if (account.due == Instant::max()) {
-    // An earlier agent lent it, and its pager does not know that it now has a deadline.
+    // An earlier agent lent it, and the adviser does not know that it now has a deadline.
     account.due = clock_.now() + kLoanDeadline;
     account.call_is_open = account.must_be_told = true;
   } else if (clock_.now() > account.due && !account.overdue) {
@@ -208,7 +197,7 @@ void LocalLoans::check_deadline(Account& account) {
     account.overdue = true;
     ++late_returns_;
     spdlog::warn(
-        "{} is late in giving back {} of its local loan: its pager is frozen, or its pages cannot "
+        "{} is late in giving back {} of its local loan: its pages cannot "
         "leave fast enough. Until `spillway lend`, local loans are limited to {}",
         account.name, format_size(account.loan.held - account.granted), format_size(returnable()));
   }
@@ -246,7 +235,7 @@ void LocalLoans::set_grant(Account& account, uint64_t bytes) {
   if (bytes == account.granted) {
     return;
   }
-  account.loan.held = account.outstanding();  // Until its pager says otherwise.
+  account.loan.held = account.outstanding();  // Until the adviser says otherwise.
   account.granted = bytes;
   if (account.loan.held > bytes) {
     account.due = std::min(account.due, clock_.now() + kLoanDeadline);

@@ -14,7 +14,7 @@ namespace spillway {
 
 // Shares the memory that a host can spare among its own containers, which may keep that much
 // resident beyond their limits. Each gets what it wants, or else an equal share. Memory that has
-// been called back from one is not granted to another until its pager has said that it is back.
+// been called back from one is not granted to another until the adviser has said that it is back.
 //
 // No more is lent than the host's own disk could take within the deadline, since it may be that no
 // donor has room, or answers, when the loans are called.
@@ -26,12 +26,12 @@ class LocalLoans {
     // later than 2 s. Turn it on where hosts have idle memory and quick disks of their own. See
     // journal/local-loans.md.
     uint64_t limit = 0;
-    // Bytes a second that this host's pagers can page out to local disk. Zero to measure it, which
+    // Bytes a second that this host can page out to local disk. Zero to measure it, which
     // is the default because too high a figure makes loans late. Setting it allows larger loans, by
     // how much was not measured; do so for a disk whose rate is guaranteed. See
     // journal/local-loans.md.
     uint64_t return_rate = 0;
-    // What the pagers are given.
+    // What the swap areas are given.
     SystemOptions system;
     uint64_t slab_size = kDefaultSlabSize;
   };
@@ -39,15 +39,13 @@ class LocalLoans {
   enum class Id : uint64_t {};
   // Must not call back.
   using Grant = std::function<void(const LoanGrant&)>;
-  // Resumes a pager that a signal has stopped, and says whether it did. Must not call back.
-  using Wake = std::function<bool()>;
   // Given how much became free. It fails if a loan is still not back long after the deadline.
   using Returned = std::function<void(const Result<uint64_t>& freed)>;
 
   LocalLoans(EventLoop& loop, const Settings& settings);
 
-  // What a container's pager has said, and how to reach it until forget().
-  void note(Id id, std::string name, const LocalLoan& loan, Grant grant, Wake wake = {});
+  // What the adviser has said of a container, and how to answer until forget().
+  void note(Id id, std::string name, const LocalLoan& loan, Grant grant);
   void forget(Id id);
 
   // The most that the host can spare for all loans together. At first, nothing.
@@ -68,7 +66,6 @@ class LocalLoans {
   struct Account {
     std::string name;
     Grant grant;
-    Wake wake;
     LocalLoan loan;
     uint64_t granted = 0;
     Instant due = Instant::max();  // While it holds more than it is granted.
@@ -94,7 +91,6 @@ class LocalLoans {
   void review();
   bool is_any_returning() const;
   void send_grants();
-  void wake_debtors();
   void review_gauge();
   void check_deadline(Account& account);
   void share();

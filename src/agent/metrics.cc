@@ -108,40 +108,27 @@ void add_totals(Exposition& out, const VolumeStats& totals) {
 bool is_worth_series(const BorrowerStatus& borrower) {
   const VolumeStats& volume = borrower.volume;
   return volume.pages_out + volume.pages_in + volume.pages_lost + volume.stored_bytes != 0 ||
-         volume.waiting_for_room || !volume.stalls.reason.empty() || !borrower.responsive ||
-         borrower.loan.held != 0;
+         volume.waiting_for_room || !borrower.responsive;
 }
 
 bool is_worth_series(const ContainerStatus& container) {
   return container.stats.paged_out_bytes + container.stats.waiting + container.loan.held != 0;
 }
 
-void add_loan(const auto& add) {
-  add("loan_bytes", FigureKind::kGauge, "What it may keep resident beyond its limit.",
-      [](const auto& each) { return each.loan.held; });
-  add("loan_used_bytes", FigureKind::kGauge, "The part of that which is resident.",
-      [](const auto& each) { return each.loan.used; });
+std::string labels_of(const BorrowerStatus& borrower) {
+  return fmt::format(R"(pid="{}",name="{}")", borrower.pid, label_value(borrower.name));
 }
 
 // Those of a pod have the names that the kubelet's own metrics use, so that the two can be joined.
-std::string with_pod_labels(std::string labels, const PodContainer& names) {
-  if (!names.empty()) {
+std::string labels_of(const ContainerStatus& container) {
+  std::string labels =
+      fmt::format(R"(cgroup_id="{}",name="{}")", container.id, label_value(container.name));
+  if (const PodContainer& names = container.pod; !names.empty()) {
     labels +=
         fmt::format(R"(,namespace="{}",pod="{}",container="{}")", label_value(names.pod_namespace),
                     label_value(names.pod), label_value(names.container));
   }
   return labels;
-}
-
-std::string labels_of(const BorrowerStatus& borrower) {
-  return with_pod_labels(
-      fmt::format(R"(pid="{}",name="{}")", borrower.pid, label_value(borrower.name)), borrower.pod);
-}
-
-std::string labels_of(const ContainerStatus& container) {
-  return with_pod_labels(
-      fmt::format(R"(cgroup_id="{}",name="{}")", container.id, label_value(container.name)),
-      container.pod);
 }
 
 void add_containers(Exposition& out, const std::vector<ContainerStatus>& containers) {
@@ -158,7 +145,10 @@ void add_containers(Exposition& out, const std::vector<ContainerStatus>& contain
     add(figure.name, figure.kind, figure.help,
         [&](const auto& each) { return each.stats.*figure.value; });
   }
-  add_loan(add);
+  add("loan_bytes", FigureKind::kGauge, "What it may keep resident beyond its limit.",
+      [](const auto& each) { return each.loan.held; });
+  add("loan_used_bytes", FigureKind::kGauge, "The part of that which is resident.",
+      [](const auto& each) { return each.loan.used; });
 }
 
 void add_volumes(Exposition& out, const std::vector<BorrowerStatus>& borrowers) {
@@ -180,22 +170,8 @@ void add_volumes(Exposition& out, const std::vector<BorrowerStatus>& borrowers) 
       [](const auto& each) { return to_seconds(each.volume.waits.total); });
   add("waiting_for_room", FigureKind::kGauge, "1 while page-outs have no room.",
       [](const auto& each) { return each.volume.waiting_for_room; });
-  add_loan(add);
   add("responsive", FigureKind::kGauge, "0 if the volume's figures are stale.",
       [](const auto& each) { return each.responsive; });
-  add("stalled_faults", FigureKind::kGauge, "Threads that have waited seconds for one page.",
-      [](const auto& each) { return each.volume.stalls.faults; });
-  add("stalled_holds", FigureKind::kGauge, "Processes that the pager has kept stopped for seconds.",
-      [](const auto& each) { return each.volume.stalls.holds; });
-  out.family("volume", "stall_seconds", FigureKind::kGauge,
-             "How long the longest of those has lasted, with its reason.");
-  for (const BorrowerStatus& borrower : borrowers) {
-    if (const Stalls& stalls = borrower.volume.stalls; is_worth_series(borrower)) {
-      out.sample(
-          to_seconds(stalls.longest),
-          fmt::format(R"({{{},reason="{}"}})", labels_of(borrower), label_value(stalls.reason)));
-    }
-  }
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ constexpr Duration kProbeLength = 400ms;
 constexpr Duration kProbeProgressInterval = 10ms;
 // Evicting a page takes about this many times the processor time that the probe spends on one.
 constexpr double kEvictionCostOverProbe = 4.5;
-// A pager evicts on half of the cores. Even a small container's uses up to this many.
+// Evicting is counted on to have half of the cores, and at most this many.
 constexpr size_t kEvictorsCountedOn = 3;
 // The rest of the free space is for the donor, and for whatever else fills the disk meanwhile.
 constexpr uint64_t kDiskRoomDivisor = 2;
@@ -51,7 +51,7 @@ class PageFlood final : private Completion {
   uint64_t bytes_stored_ = 0;
 };
 
-// What a pager's threads could evict, if the disk were no limit.
+// What those cores could evict, if the disk were no limit.
 uint64_t processor_rate(uint64_t bytes, Duration cpu_time) {
   const size_t evictors = std::clamp<size_t>(usable_cpus() / 2, 1, kEvictorsCountedOn);
   return static_cast<uint64_t>(static_cast<double>(rate_of(bytes, cpu_time) * evictors) /

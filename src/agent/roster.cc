@@ -44,9 +44,8 @@ bool Roster::Member::caller_is_the_borrower() const {
          (said.own_pid == callers_own_pid && is_same_namespace && !starts_differ);
 }
 
-Roster::Roster(const Environment& env, LocalLoans& loans, BorrowerRecords& records)
+Roster::Roster(const Environment& env, BorrowerRecords& records)
     : clock_(env.clock),
-      loans_(loans),
       random_(env.random),
       records_(records),
       reaper_(env, records, terms_),
@@ -77,13 +76,7 @@ void Roster::review_records() {
     if (records_.is_foreign(record)) {
       return clock_.now() > started_ + kLongestWaitForNetwork;
     }
-    const auto member = members_.insert(members_.end(), {.key = key,
-                                                         .record = record,
-                                                         .id = LocalLoans::Id{admitted_++},
-                                                         .may_have_more_donors = true});
-    if (record.loan_bytes != 0 && !records_.death_of(record)) {
-      note_loan(member, {.held = record.loan_bytes, .used = record.loan_bytes});
-    }
+    members_.push_back({.key = key, .record = record, .may_have_more_donors = true});
     absence_check_->set_soon();
     return true;
   });
@@ -113,7 +106,6 @@ void Roster::admit(std::unique_ptr<ControlChannel> channel, pid_t pid) {
       members_.end(), {.channel = std::move(channel),
                        .key = fmt::format("{}-{:016x}", pid, random_.draw<uint64_t>()),
                        .record = {.process = ProcessIdentity::of(pid)},
-                       .id = LocalLoans::Id{admitted_++},
                        .terms_version = terms_version_});
   member->callers_own_pid = member->record.process.own_pid();
   member->callers_namespace = member->record.process.pid_namespace();
@@ -134,9 +126,8 @@ void Roster::receive(Members::iterator member, Result<Message> message) {
   } else if (const auto* stats = std::get_if<VolumeStats>(&*message)) {
     count(*member, *stats);
     settle_question(*member);
-  } else if (const auto* loan = std::get_if<LocalLoan>(&*message);
-             loan && member->record.enrolled) {
-    note_loan(member, *loan);
+  } else if (std::holds_alternative<LocalLoan>(*message) && member->record.enrolled) {
+    // From a borrower that has outlived the upgrade of its agent. It is granted nothing.
   } else {
     dismiss(member, failure("unexpected message"));
   }
@@ -179,9 +170,6 @@ void Roster::enrol(Members::iterator member, Enrolment enrolment) {
 }
 
 void Roster::take_over(Members::iterator member, Members::iterator absent) {
-  if (absent->loan.held != 0) {
-    note_loan(member, absent->loan);
-  }
   // While the network is down, only the earlier record knows this host's address.
   const bool lacks_address = member->record.own_address.empty();
   if (lacks_address) {
@@ -201,35 +189,7 @@ void Roster::take_over(Members::iterator member, Members::iterator absent) {
   remove(absent);
 }
 
-void Roster::note_loan(Members::iterator member, const LocalLoan& loan) {
-  member->loan = loan;
-  record_loan(*member);
-  const BorrowerRecord& record = member->record;
-  loans_.note(
-      member->id, fmt::format("{} (process {})", record.enrolment.name, record.process.pid), loan,
-      [this, member](const LoanGrant& grant) {
-        if (member->channel) {
-          // It may have taken the last grant without having said so yet.
-          member->loan.held = std::max(member->loan.held, member->granted);
-          member->granted = grant.bytes;
-          record_loan(*member);
-          member->channel->send(grant);
-        }
-      },
-      [member] { return member->record.process.resume_if_stopped(); });
-}
-
-void Roster::record_loan(Member& member) {
-  const uint64_t most = std::max(member.loan.held, member.granted);
-  const uint64_t before = std::exchange(member.record.loan_bytes, most);
-  if (most > before) {
-    records_.save(member.key, member.record);  // The runtime folder may be lost without a reboot.
-  } else if (most < before) {
-    records_.save_until_reboot(member.key, member.record);
-  }
-}
-
-// A pager's own log goes wherever its job's does, which the host's operator may never see.
+// A borrower's own log may go where the host's operator never sees it.
 void Roster::count(Member& member, const VolumeStats& stats) {
   if (member.record.enrolled) {
     add_growth(totals_, member.stats, stats);
@@ -255,10 +215,6 @@ void Roster::dismiss(Members::iterator member, const Error& why) {
   }
   member->may_have_more_donors = member->channel->has_fallen_behind();
   member->channel.reset();
-  if (const uint64_t held = member->record.loan_bytes; member->loan != LocalLoan() || held != 0) {
-    member->granted = 0;
-    note_loan(member, {.held = held, .used = member->loan.used});
-  }
   absence_check_->set_soon();
   reshare_->set_no_later_than(clock_.now() + kReshareDelay);
 }
@@ -301,7 +257,6 @@ void Roster::reap(Members::iterator dead, Death death) {
 
 void Roster::remove(Members::iterator member) {
   settle_question(*member);
-  loans_.forget(member->id);
   members_.erase(member);
   reshare_->set_no_later_than(clock_.now() + kReshareDelay);
 }
@@ -380,14 +335,12 @@ void Roster::finish_survey() {
       borrowers.push_back({.pid = member.record.process.pid,
                            .name = enrolment.name,
                            .id = volume_id_for(enrolment.credential),
-                           .pod = enrolment.pod,
                            .protection = enrolment.protection.to_string(),
                            .responsive = member.channel && member.question == Question::kNone &&
                                          !member.missed_survey,
                            .awaits_revival = !member.channel && !enrolment.marker.empty() &&
                                              member.record.process.has_exited(),
-                           .volume = member.stats,
-                           .loan = member.loan});
+                           .volume = member.stats});
       // Nobody knows then whether its copies are still there, nor even how many pages it has.
       if (!borrowers.back().responsive && (!member.channel || !enrolment.donors.empty())) {
         borrowers.back().volume.degraded_bytes = std::max(member.stats.remote_bytes, kPageSize);

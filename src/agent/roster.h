@@ -5,7 +5,6 @@
 #include <memory>
 #include <optional>
 
-#include "agent/local_loans.h"
 #include "agent/reaper.h"
 #include "control/control_channel.h"
 #include "os/file.h"
@@ -16,14 +15,13 @@ namespace spillway {
 // bandwidth among them, and asks them for their figures when somebody wants to know.
 //
 // A borrower stays on it until its process is seen to have exited, also if it hangs up, or has yet
-// to return from an earlier agent. Meanwhile it is absent: it counts as degraded, and as holding
-// its local loan. One with a state folder also stays until that is deleted, or another process
-// enrols with its volume.
+// to return from an earlier agent. Meanwhile it is absent: it counts as degraded. One with a state
+// folder also stays until that is deleted, or another process enrols with its volume.
 class Roster {
  public:
   using Surveyed = std::function<void(const std::vector<BorrowerStatus>&)>;
 
-  Roster(const Environment& env, LocalLoans& loans, BorrowerRecords& records);
+  Roster(const Environment& env, BorrowerRecords& records);
 
   // Must come before the first admit().
   void set_terms(Terms terms);
@@ -50,14 +48,11 @@ class Roster {
     std::unique_ptr<ControlChannel> channel;  // None while it is absent.
     BorrowerRecords::Key key;
     BorrowerRecord record;
-    LocalLoans::Id id;
     pid_t callers_own_pid = 0;
     std::string callers_namespace;
     uint64_t terms_version = 0;
     bool may_have_more_donors = false;  // Than its record names.
-    uint64_t granted = 0;
     VolumeStats stats;
-    LocalLoan loan;
     Question question = Question::kNone;
     bool missed_survey = false;  // It was not asked this time, so whatever it says may be old.
     uint64_t repair_share = 0;
@@ -70,8 +65,6 @@ class Roster {
   void receive(Members::iterator member, Result<Message> message);
   void enrol(Members::iterator member, Enrolment enrolment);
   void take_over(Members::iterator member, Members::iterator absent);
-  void note_loan(Members::iterator member, const LocalLoan& loan);
-  void record_loan(Member& member);
   void count(Member& member, const VolumeStats& stats);
   void dismiss(Members::iterator member, const Error& why);
   void send_new_terms(Member& member);
@@ -85,7 +78,6 @@ class Roster {
   void finish_survey();
 
   Clock& clock_;
-  LocalLoans& loans_;
   Random& random_;
   BorrowerRecords& records_;
   Terms terms_;
@@ -96,7 +88,6 @@ class Roster {
   // Records that are foreign so far. While the network comes up, this host's address may change.
   std::map<BorrowerRecords::Key, BorrowerRecord> unclaimed_;
   const Instant started_ = clock_.now();
-  uint64_t admitted_ = 0;
   VolumeStats totals_;
   std::unique_ptr<Timer> reshare_;
 

@@ -73,6 +73,7 @@ bool SettingsReader::has(const char* key) const {
 }
 
 void SettingsReader::reject(const char* key, std::string_view problem) {
+  known_.emplace(key);
   const toml::node* culprit = has(key) ? table_.entries.get(key) : &table_.entries;
   fail(culprit->source().begin.line, fmt::format("{}: {}", key, problem));
 }

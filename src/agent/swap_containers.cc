@@ -3,11 +3,34 @@
 #include <spdlog/spdlog.h>
 
 #include "adviser/admission.h"
-#include "agent/launcher.h"
 #include "oci/opt_out.h"
 #include "swap/folder.h"
 
 namespace spillway {
+namespace {
+
+// For a container that discovery has found, and that could not be paged.
+constexpr Duration kRetryAttachAfter = 30s;
+
+// A container may ask for a smaller total than the agent would give it, but not for a larger.
+Status check_total(const AttachRequest& request, uint32_t total_multiple) {
+  if (request.total == 0) {
+    return {};
+  }
+  TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(request.cgroup));
+  const std::optional<uint64_t> limit = adviser::owners_limit_of(cgroup);
+  if (limit && request.total < *limit) {
+    return failure("the total includes the container's limit of {}, so it cannot be less",
+                   format_size(*limit));
+  }
+  if (limit && total_multiple != 0 && request.total > *limit * total_multiple) {
+    return failure("this host allows a total of at most {} times the container's limit of {}",
+                   total_multiple, format_size(*limit));
+  }
+  return {};
+}
+
+}  // namespace
 
 SwapContainers::SwapContainers(EventLoop& loop, const AgentConfig& config, SwapHost& swap,
                                LocalLoans& loans, TellAreas tell_areas)
@@ -22,14 +45,12 @@ SwapContainers::SwapContainers(EventLoop& loop, const AgentConfig& config, SwapH
            swap::folder::kOffPid, [&swap] { return swap.is_on(); }},
           std::bind_front(&SwapContainers::note_loan, this)) {
   swap_.keep_on_while([this] { return !list().empty(); });
-  if (config.terms.engine == EngineKind::kSwap) {
-    loans_.bound_by_swap([&swap] {
-      // Half, since containers go on filling it while their loans come back.
-      const uint64_t room = adviser::swap_left_before_shortage() / 2;
-      return swap.is_on() ? room : UINT64_MAX;  // To turn it off is no reason to call loans.
-    });
-  }
-  if (config.terms.engine == EngineKind::kSwap && !config.swap.modelled &&
+  loans_.bound_by_swap([&swap] {
+    // Half, since containers go on filling it while their loans come back.
+    const uint64_t room = adviser::swap_left_before_shortage() / 2;
+    return swap.is_on() ? room : UINT64_MAX;  // To turn it off is no reason to call loans.
+  });
+  if (!config.swap.modelled &&
       !adviser::find_records(config.socket, adviser::load_released_record).empty()) {
     swap_.need_swap([](const Status&) {});
   }
@@ -78,7 +99,7 @@ void SwapContainers::admit(const AttachRequest& request, Done done) {
 void SwapContainers::admit_if_new(const AttachRequest& request) {
   const Path& cgroup = request.cgroup;
   std::erase_if(retry_at_, [now = clock_.now()](const auto& entry) { return entry.second <= now; });
-  // A claim may be that of a pager, which an earlier agent with the other engine has started.
+  // A claim is that of a `run` or an `attach`, which asks for itself.
   if (retry_at_.contains(cgroup) || being_admitted_.contains(cgroup) ||
       adviser::has_record(cgroup) || Cgroup::is_claimed(cgroup) || is_released(cgroup)) {
     return;
@@ -95,7 +116,7 @@ void SwapContainers::admit_if_new(const AttachRequest& request) {
 
 void SwapContainers::note_loan(uint64_t id, const std::string& name,
                                std::optional<LocalLoan> loan) {
-  const LocalLoans::Id account{~id};  // The roster numbers its accounts from zero.
+  const LocalLoans::Id account{id};
   if (!loan) {
     note_call(id, {});
     return loans_.forget(account);

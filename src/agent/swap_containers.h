@@ -9,9 +9,8 @@
 
 namespace spillway {
 
-// What Launcher is to the pager, this is to the swap engine: it takes the requests of `run`,
-// `attach`, the hook and discovery. It starts no process. It has the host's swap turned on, and
-// gives the container to the adviser.
+// Takes the requests of `run`, `attach`, the hook and discovery. It has the host's swap turned on,
+// and gives the container to the adviser.
 class SwapContainers {
  public:
   using Done = adviser::Adviser::Done;

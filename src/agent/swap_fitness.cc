@@ -14,7 +14,7 @@ Status SwapFitness::take_privileges() {
   if (privileges_ && !config_.swap.modelled) {
     privileges_ = never_wait_for_swap();
   }
-  return config_.names_engine && config_.terms.engine == EngineKind::kSwap ? privileges_ : Status();
+  return config_.names_engine ? privileges_ : Status();
 }
 
 Status SwapFitness::check_quickly() const {

@@ -11,7 +11,7 @@ class SwapFitness {
   explicit SwapFitness(const AgentConfig& config) : config_(config) {}
 
   // Makes this process fit to lend beside its own host's swap. Call it before any thread is
-  // started. It fails only if the settings name the swap engine.
+  // started. It fails only if the settings say `engine = "swap"`.
   Status take_privileges();
 
   // Errors give remedies.

@@ -30,9 +30,9 @@ bool all_areas_are_on() {
 
 }  // namespace
 
-bool has_the_swap(const Path& agent_socket) {
+bool SwapHost::is_ours() const {
   const Result<swap::Settings> present = swap::folder::read_settings();
-  return present && present->agent_socket == agent_socket;
+  return present && present->agent_socket == settings_.agent_socket;
 }
 
 SwapHost::SwapHost(EventLoop& loop, swap::Settings settings, const SwapFitness& fitness)
@@ -126,7 +126,7 @@ bool SwapHost::needs_recovery() const {
 void SwapHost::check_server() {
   keep_descriptors();
   if (next_use_check_ <= loop_.now() && turning_on_.pid == 0 && turning_off_.pid == 0 &&
-      is_ours() && (is_unwanted_ || !fitness_.check_hosts_own_swap())) {
+      is_ours() && !fitness_.check_hosts_own_swap()) {
     turn_off_if_unused();
   }
   if (turning_on_.pid == 0 &&

@@ -10,9 +10,6 @@
 
 namespace spillway {
 
-// Whether the machine has a swap that was made for the agent with this socket.
-bool has_the_swap(const Path& agent_socket);
-
 // The agent's hold on this host's swap. It has `spillway swap on` and `spillway swap recover` do
 // all that blocks. The swap stays on when this is destroyed, so that the agent can be restarted.
 class SwapHost {
@@ -29,9 +26,6 @@ class SwapHost {
   bool is_on() const;  // Any thread may call this.
   // Areas that go off, other than by a `spillway swap off` that succeeds, are turned on again.
   void keep_on_while(std::function<bool()> is_needed) { is_needed_ = std::move(is_needed); }
-
-  // Turns it off as soon as no container has it.
-  void turn_off_once_unused() { is_unwanted_ = true; }
 
   // As swap::renew_areas().
   void renew(Done done) { run(renewing_, {"renew"}, std::move(done)); }
@@ -57,7 +51,7 @@ class SwapHost {
     std::vector<Done> waiters;
   };
 
-  bool is_ours() const { return has_the_swap(settings_.agent_socket); }
+  bool is_ours() const;  // Whether the machine has a swap that was made for this agent.
   void turn_on(Done done);
   void turn_off_if_unused();
   bool needs_recovery() const;
@@ -75,7 +69,6 @@ class SwapHost {
   std::function<bool()> is_needed_ = [] { return false; };
   Command turning_on_;
   Command turning_off_;
-  bool is_unwanted_ = false;
   Instant next_use_check_{};
   Command recovering_;
   Command renewing_;

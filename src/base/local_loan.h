@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 
 namespace spillway {
 
@@ -22,21 +21,6 @@ struct LocalLoanStats {
   uint64_t overdue_bytes = 0;
   uint64_t late_returns = 0;
   uint64_t return_bytes_per_second = 0;
-};
-
-// The host's agent, as a pager that wants a local loan sees it. Thread-safe.
-class LocalLender {
- public:
-  // Told how much the container may hold from now on: zero while the agent is away. It must neither
-  // block nor call the lender.
-  using Listener = std::function<void(uint64_t granted)>;
-
-  // Once this returns, the previous listener is not called again.
-  virtual void listen(Listener listener) = 0;
-  virtual void report_loan(const LocalLoan& loan) = 0;
-
- protected:
-  ~LocalLender() = default;
 };
 
 }  // namespace spillway

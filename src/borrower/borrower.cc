@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <mutex>
 #include <thread>
 
 #include "borrower/local_disk.h"
@@ -25,7 +24,7 @@ Candidates share(std::vector<Candidate> candidates) {
   return std::make_shared<const std::vector<Candidate>>(std::move(candidates));
 }
 
-class EnrolledBorrower final : public Borrower, private LocalLender {
+class EnrolledBorrower final : public Borrower {
  public:
   EnrolledBorrower(EventLoop& loop, BorrowerOptions options, std::unique_ptr<StateFolder> folder)
       : loop_(loop),
@@ -79,13 +78,6 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
 
   void set_gives_up_stranded(bool gives_up) override { volume_->set_gives_up_stranded(gives_up); }
 
-  void set_stalls(Stalls stalls) override {
-    const std::lock_guard lock(stalls_mutex_);
-    stalls_ = std::move(stalls);
-  }
-
-  LocalLender* local_lender() override { return lends_locally_ ? this : nullptr; }
-
   // The channel stays open, so that the agent finishes with any donor that was too slow.
   void close() override {
     if (folder_) {
@@ -105,28 +97,8 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
   }
 
  private:
-  void listen(Listener listener) override {
-    const std::lock_guard lock(grant_mutex_);
-    on_grant_ = std::move(listener);
-  }
-
-  void report_loan(const LocalLoan& loan) override {
-    loop_.post([this, loan] {
-      if (closed_) {
-        return;
-      }
-      loan_ = loan;
-      // It may be that only this volume's own disk can take the loan back.
-      loan_.wanted = std::min(loan.wanted, options_.disk_limit);
-      review_hurry();
-      if (channel_) {
-        channel_->send(loan_);
-      }
-    });
-  }
-
   void review_hurry() {
-    if (loan_.held > grant_.bytes || grant_.carries_loans) {
+    if (grant_.carries_loans) {
       hurry_.role = Hurry::Role::kOwing;
     } else if (grant_.call_is_open && hurry_.is_disks_turn(loop_.now())) {
       hurry_.role = Hurry::Role::kGivingWay;
@@ -138,7 +110,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
 
   void pass_on_grant(const LoanGrant& grant) {
     const LoanGrant before = std::exchange(grant_, grant);
-    if (grant.bytes < before.bytes || (grant.call_is_open && !before.call_is_open)) {
+    if (grant.call_is_open && !before.call_is_open) {
       const Instant now = loop_.now();
       const Instant to_disk_at = orphaned_ ? Instant::max() : now + grant.time_for_donors;
       const bool is_earlier_call_due =
@@ -147,10 +119,6 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
           is_earlier_call_due ? std::min(hurry_.to_disk_at, to_disk_at) : to_disk_at;
     }
     review_hurry();
-    const std::lock_guard lock(grant_mutex_);
-    if (on_grant_) {
-      on_grant_(grant.bytes);
-    }
   }
 
   Path marker() const { return folder_ ? folder_->marker() : Path(); }
@@ -195,10 +163,8 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
 
   Status create_volume(Terms terms) {
     const Volume::Limits limits = limits_under(terms);
-    lends_locally_ = terms.lends_locally;
     TRY(create_system(terms.system));
     enrolment_.name = options_.name;
-    enrolment_.pod = options_.pod;
     const ProcessIdentity self = ProcessIdentity::of(::getpid());
     enrolment_.own_pid = self.pid;
     enrolment_.own_start = self.started;
@@ -252,15 +218,9 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
     }
   }
 
-  Stalls stalls() const {
-    const std::lock_guard lock(stalls_mutex_);
-    return stalls_;
-  }
-
   void report(const VolumeStats& figures) {
     if (channel_) {
       reported_ = figures;
-      reported_.stalls = stalls();
       channel_->send(reported_);
     }
   }
@@ -359,9 +319,6 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
     channel_->send(BorrowRequest{});
     channel_->send(reported_);
     enrol();
-    if (lends_locally_) {
-      channel_->send(loan_);
-    }
   }
 
   EventLoop& loop_;
@@ -383,14 +340,8 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
   bool closed_ = false;
   VolumeStats reported_;
   VolumeStats final_stats_;
-  mutable std::mutex stalls_mutex_;
-  Stalls stalls_;
-  bool lends_locally_ = false;
-  LocalLoan loan_;
   LoanGrant grant_;
   Hurry hurry_;
-  std::mutex grant_mutex_;
-  Listener on_grant_;
 };
 
 }  // namespace

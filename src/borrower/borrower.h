@@ -4,8 +4,6 @@
 #include <optional>
 #include <string>
 
-#include "base/local_loan.h"
-#include "base/pod_container.h"
 #include "os/event_loop.h"
 #include "os/file.h"
 #include "volume/volume.h"
@@ -18,7 +16,6 @@ struct BorrowerOptions {
   std::optional<Protection> protection;  // By default, what the agent is configured with.
   uint64_t borrow_limit = INT64_MAX;     // The agent's own limit applies too.
   uint64_t disk_limit = INT64_MAX;       // Likewise.
-  PodContainer pod;                      // For the labels of its metrics.
   // Where the volume's state outlives this process: a folder of its own on a ramfs. start()
   // revives the volume that it finds there, or else creates one. Empty: it ends with the process.
   Path state_folder;
@@ -54,11 +51,6 @@ class Borrower {
   virtual VolumeStats stats() const = 0;
   // As in VolumeOptions.
   virtual void set_gives_up_stranded(bool gives_up) = 0;
-  // For the reports to the agent. Unlike the rest, any thread may call this at any time.
-  virtual void set_stalls(Stalls stalls) = 0;
-
-  // Null unless the agent made local loans when this borrower started.
-  virtual LocalLender* local_lender() = 0;
 
   // Abandons what is in flight and frees every slab and the state, turning the loop until the
   // donors have confirmed it or a moment has passed. Call it last, and not from inside a turn.

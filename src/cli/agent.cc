@@ -22,6 +22,7 @@ struct AgentOptions {
   Path config_file;
   Path environment_file;
   Path watcher_folder;
+  bool only_checks = false;
 };
 
 // Quoted so that systemd and a shell read the same. For both, the last line counts. The others name
@@ -40,6 +41,10 @@ Status write_environment_file(const Path& file, const Path& socket) {
 }
 
 Result<int> run_agent(const AgentOptions& options) {
+  if (options.only_checks) {
+    TRY(load_config(options.config_file));
+    return 0;
+  }
   std::optional<Watcher> watcher;
   if (!options.watcher_folder.empty()) {
     TRY_ASSIGN(watcher, Watcher::start(options.watcher_folder));
@@ -92,6 +97,8 @@ void add_agent_command(Command program) {
   agent.path("--watcher", options->watcher_folder,
              "For its service: run as the child of a process that exits as soon as the agent is "
              "dead. Each waits for the last that was given this folder");
+  agent.flag("--check", options->only_checks,
+             "Start nothing, and only exit with 1 if the settings or the secrets would be refused");
   agent.on_run([options] { return run_agent(*options); });
 }
 

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "adviser/swap_engine.h"
+#include "base/removed_pager.h"
 #include "cli/commands.h"
 #include "cli/paging.h"
 #include "engine/attaching.h"
@@ -8,6 +9,9 @@
 
 namespace spillway {
 namespace {
+
+// What --announce prints on success.
+constexpr std::string_view kAttachedAnnouncement = "attached";
 
 struct AttachArguments : engine::AttachOptions {
   bool announce = false;
@@ -26,15 +30,11 @@ Result<int> attach(AttachArguments& options) {
   TRY(engine::limit_of(cgroup));
   TRY_ASSIGN(const oci::Bundle bundle,
              options.bundle.empty() ? oci::Bundle() : oci::read_bundle(options.bundle));
-  options.termination_log = bundle.termination_log;
-  BorrowerOptions& borrower = options.borrower;
-  borrower.pod = oci::read_pod_container(bundle.annotations);
-  borrower.name = engine::container_name(borrower.name, borrower.pod, options.cgroup);
-  // The pagers that an agent starts share its log, so each signs its lines.
-  spdlog::set_default_logger(
-      spdlog::default_logger()->clone(fmt::format("spillway[{}]", borrower.name)));
-  const auto engine = adviser::make_engine();
-  TRY(engine->attach(options, [&] { announce(options, kAttachedAnnouncement); }));
+  std::string& name = options.borrower.name;
+  name = engine::container_name(name, oci::read_pod_container(bundle.annotations), options.cgroup);
+  // Several may share a log, so each signs its lines.
+  spdlog::set_default_logger(spdlog::default_logger()->clone(fmt::format("spillway[{}]", name)));
+  TRY(adviser::attach(options, [&] { announce(options, kAttachedAnnouncement); }));
   return 0;
 }
 
@@ -54,10 +54,8 @@ void add_attach_command(Command program) {
                "Kill the container if it uses more than this, here and elsewhere together");
   command.number("--total-multiple", options->sizes.total_multiple,
                  "The same, as a multiple of the cgroup's limit");
-  add_paging_options(command, *options, "the cgroup's");
-  command.number(
-      "--first-process", options->first_process,
-      "The container's process, if it has yet to start its program: lets it use io_uring");
+  add_paging_options(command, options->borrower, "the cgroup's");
+  command.refuse({"--first-process"}, kPagerWasRemoved);
   command.flag("--announce", options->announce,
                "Print \"attached\" once the container is watched, or else the reason");
   command.on_run([options] {

@@ -140,6 +140,15 @@ void Command::rest(const std::string& name, std::vector<std::string>& target,
   });
 }
 
+void Command::refuse(std::initializer_list<const char*> names, std::string_view reason) {
+  for (const char* name : names) {
+    const auto object = [name, reason = std::string(reason)](const CLI::results_t&) -> bool {
+      throw CLI::ValidationError(name, reason);
+    };
+    app_->add_option(name, object)->expected(0, 1)->take_last()->group("");
+  }
+}
+
 void Command::agent_socket(Path& target) {
   const char* from_environment = std::getenv("SPILLWAY_AGENT");
   const bool is_set = from_environment != nullptr && *from_environment != '\0';
@@ -154,16 +163,6 @@ void Command::protection(std::optional<Protection>& target) {
     return {};
   };
   option("--protection", "P", parse, "2 or 3 copies, or k+m such as 4+2 (default: the agent's)");
-}
-
-void Command::pager_cpus(Cpus& target) {
-  const auto parse = [&target](std::string_view text) -> Status {
-    TRY_ASSIGN(target, Cpus::parse(text));
-    return {};
-  };
-  option(
-      "--pager-cpus", "N", parse,
-      "The most CPUs for the pager to use, such as 0.5; past that, faults wait (default: no cap)");
 }
 
 }  // namespace spillway

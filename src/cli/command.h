@@ -7,7 +7,6 @@
 #include <string_view>
 #include <vector>
 
-#include "base/cpus.h"
 #include "base/result.h"
 #include "os/file.h"
 #include "volume/protection.h"
@@ -51,13 +50,13 @@ class Command {
              const std::string& help);
   // The words after "--", as they are. There must be at least one.
   void rest(const std::string& name, std::vector<std::string>& target, const std::string& help);
+  // Options that the help does not show, and that are bad usage for this reason.
+  void refuse(std::initializer_list<const char*> names, std::string_view reason);
 
   // --agent SOCKET, else $SPILLWAY_AGENT, else the default.
   void agent_socket(Path& target);
   // --protection P.
   void protection(std::optional<Protection>& target);
-  // --pager-cpus N.
-  void pager_cpus(Cpus& target);
 
  private:
   struct Line {

@@ -1,6 +1,5 @@
 #include "agent/config.h"
 #include "agent/kubelet.h"
-#include "agent/swap_host.h"
 #include "cli/commands.h"
 #include "control/client.h"
 #include "doctor/container.h"
@@ -85,15 +84,13 @@ void examine_agent(const DoctorOptions& options, Report& report) {
     return report.add("agent", {doctor::failed("the disk and the peers have not been checked",
                                                terms.error().message)});
   }
-  if (terms->engine == EngineKind::kSwap || has_the_swap(options.agent)) {
-    report.add("kubelet", check_kubelet());
-    if (!status->swap_obstacle.empty()) {
-      report.add("swap", {doctor::failed(status->swap_obstacle, "")});
-    }
-    report.add("swap", doctor::check_swap(options.agent));
-    report.add("swap", doctor::check_swap_settings(*status, *terms));
-    report.add("sweep", {doctor::check_sweep()});
+  report.add("kubelet", check_kubelet());
+  if (!status->swap_obstacle.empty()) {
+    report.add("swap", {doctor::failed(status->swap_obstacle, "")});
   }
+  report.add("swap", doctor::check_swap(options.agent));
+  report.add("swap", doctor::check_swap_settings(*status, *terms));
+  report.add("sweep", {doctor::check_sweep()});
   if (!status->needs_swap_off.empty()) {
     terms->protection =
         swap::folder::read_settings().value_or({}).protection().value_or(terms->protection);
@@ -104,18 +101,13 @@ void examine_agent(const DoctorOptions& options, Report& report) {
 
 Result<int> examine(const DoctorOptions& options) {
   Report report;
-  const doctor::EngineChecks engine{.kernel = doctor::check_kernel_for_swap,
-                                    .privileges = doctor::check_privileges_for_swap,
-                                    .cgroups = doctor::check_cgroups,
-                                    .container = doctor::check_container_for_swap};
-  report.add("kernel", engine.kernel());
+  report.add("kernel", doctor::check_kernel());
   report.add("kernel", doctor::check_huge_pages());
-  report.add("privileges", engine.privileges());
-  report.add("cgroups", engine.cgroups());
-  report.add("cores", engine.core_dumps());
+  report.add("privileges", doctor::check_privileges());
+  report.add("cgroups", doctor::check_cgroups());
   examine_agent(options, report);
   if (!options.cgroup.empty()) {
-    report.add("container", doctor::check_container(options.cgroup, engine));
+    report.add("container", doctor::check_container(options.cgroup));
   }
   return report.exit_status();
 }

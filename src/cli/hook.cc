@@ -26,9 +26,8 @@ std::string read_standard_input() {
   return text;
 }
 
-// An agent that went away may have started the pager first. The next one's then fails, or finds the
-// limit changed, so from there on the cgroup itself tells whether the request has been met.
-Status ask_patiently(const Path& socket, const AttachRequest& request, const Cgroup& cgroup) {
+// An agent that has been away may refuse at first, while it starts.
+Status ask_patiently(const Path& socket, const AttachRequest& request) {
   bool was_away = false;
   for (const Instant deadline = monotonic_now() + kAgentPatience; true;) {
     const Result<Attached> answer = ask_agent<Attached>(socket, request);
@@ -40,9 +39,6 @@ Status ask_patiently(const Path& socket, const AttachRequest& request, const Cgr
       return answer.error();
     }
     std::this_thread::sleep_for(kRetryInterval);
-    if (cgroup.ready_for() == request.process) {
-      return {};
-    }
   }
 }
 
@@ -92,10 +88,10 @@ Result<int> hook(const Path& socket) {
   }
   TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(request->cgroup));
   request->cgroup_id = cgroup.id();
-  // The limit is read before the pager lowers it. The adviser may have the container already.
+  // The limit is read before the adviser lowers it. That may have the container already.
   const uint64_t total =
       request->resident != 0 ? adviser::owners_limit_of(cgroup).value_or(0) : request->total;
-  TRY(ask_patiently(socket, *request, cgroup));
+  TRY(ask_patiently(socket, *request));
   if (total != 0) {
     TRY(show_limit_to(request->process, total));
   } else if (const auto record = adviser::load_record(cgroup.folder());

@@ -1,11 +1,11 @@
 #include "cli/paging.h"
 
+#include "base/removed_pager.h"
+
 namespace spillway {
 
-void add_paging_options(Command& command, engine::PagingOptions& options,
+void add_paging_options(Command& command, BorrowerOptions& borrower,
                         std::string_view default_name) {
-  BorrowerOptions& borrower = options.borrower;
-  command.pager_cpus(options.pager_cpus);
   const auto take_name = [&borrower](std::string_view text) -> Status {
     borrower.name = text;
     return {};
@@ -18,11 +18,7 @@ void add_paging_options(Command& command, engine::PagingOptions& options,
                "The most local disk to use; with that full too, the container waits");
   command.protection(borrower.protection);
   command.agent_socket(borrower.agent_socket);
-  command.flag(
-      "--trust-io-uring", options.trust_io_uring,
-      "Leave io_uring unrestricted, on your word that no MADV_GUARD_INSTALL goes through it");
-  command.flag("--partial-cores", options.partial_cores,
-               "Allow core dumps that cannot be completed, and have zeros for what is paged out");
+  command.refuse({"--pager-cpus", "--trust-io-uring", "--partial-cores"}, kPagerWasRemoved);
 }
 
 }  // namespace spillway

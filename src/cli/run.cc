@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "adviser/swap_engine.h"
+#include "base/removed_pager.h"
 #include "cli/commands.h"
 #include "cli/paging.h"
 #include "os/log.h"
@@ -42,8 +43,7 @@ Result<int> run(RunOptions options) {
   if (options.borrower.name.empty()) {
     options.borrower.name = Path(options.command.front()).filename();
   }
-  const auto engine = adviser::make_engine();
-  TRY_ASSIGN(const int wait_status, engine->run(options));
+  TRY_ASSIGN(const int wait_status, adviser::run(options));
   return end_like(wait_status);
 }
 
@@ -59,11 +59,9 @@ void add_run_command(Command program) {
   command.size("--total", options->total,
                "The limit that the command sees, and the most that it may use here and elsewhere "
                "together; past it, it is killed (default: none)");
-  add_paging_options(command, *options, "the command's");
+  add_paging_options(command, options->borrower, "the command's");
   command.path("--report", options->report, "Write faults, waits, bytes and costs here, as JSON");
-  command.path("--trace", options->trace, "Write every fault, page-in and eviction here");
-  command.flag("--demand-only", options->demand_only,
-               "Never read ahead. Slow: for use with --trace");
+  command.refuse({"--trace", "--demand-only"}, kPagerWasRemoved);
   command.rest("command", options->command, "The command and its arguments, after --");
   command.on_run([options] { return run(*options); });
 }

@@ -23,16 +23,15 @@ size_t width_of_names(const auto& rows) {
 }
 
 void print_borrowers(const std::vector<BorrowerStatus>& borrowers) {
-  static constexpr std::string_view kRow = "{:>8}  {:<{}} {:<10} {:>10} {:>10} {:>10} {:>10}  {}\n";
+  static constexpr std::string_view kRow = "{:>8}  {:<{}} {:<10} {:>10} {:>10} {:>10}  {}\n";
   const size_t name_width = width_of_names(borrowers);
   fmt::print(kRow, "PID", "BORROWER", name_width, "PROTECTION", "REMOTE", "ON DISK", "DEGRADED",
-             "LOCAL LOAN", "CONDITION");
+             "CONDITION");
   for (const BorrowerStatus& borrower : borrowers) {
     const VolumeStats& volume = borrower.volume;
     fmt::print(kRow, borrower.pid, printable(borrower.name), name_width, borrower.protection,
                format_size(volume.remote_bytes), format_size(volume.disk_bytes),
-               format_size(volume.degraded_bytes), format_size(borrower.loan.held),
-               borrower.condition());
+               format_size(volume.degraded_bytes), borrower.condition());
   }
 }
 

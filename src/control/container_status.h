@@ -9,7 +9,7 @@
 
 namespace spillway {
 
-// What the kernel's counters say of one container under the swap engine.
+// What the kernel's counters say of one container.
 struct ContainerStats {
   uint64_t limit_bytes = 0;
   uint64_t total_bytes = 0;

@@ -111,12 +111,6 @@ inline void add_present_state(VolumeStats& sum, const VolumeStats& volume) {
     }
   }
   sum.waiting_for_room |= volume.waiting_for_room;
-  sum.stalls.faults += volume.stalls.faults;
-  sum.stalls.holds += volume.stalls.holds;
-  if (volume.stalls.longest > sum.stalls.longest) {
-    sum.stalls.longest = volume.stalls.longest;
-    sum.stalls.reason = volume.stalls.reason;
-  }
 }
 
 }  // namespace spillway

@@ -46,8 +46,6 @@ void describe(AttachRequest& request, auto&& field) {
   field("protection", request.protection);
   field("borrow_limit", request.borrow_limit);
   field("disk_limit", request.disk_limit);
-  field("pager_cpus", request.pager_cpus);
-  field("trust_io_uring", request.trust_io_uring);
   field("supervisor", request.supervisor);
   field("total_multiple", request.total_multiple);
 }
@@ -87,10 +85,6 @@ void describe(VolumeStats& stats, auto&& field) {
     field(figure.name, stats.*figure.value);
   }
   field("waiting_for_room", stats.waiting_for_room);
-  field("stalled_faults", stats.stalls.faults);
-  field("stalled_holds", stats.stalls.holds);
-  field("stall_ns", stats.stalls.longest);
-  field("stall_reason", stats.stalls.reason);
   field("fault_waits", stats.waits.counts);
   field("fault_wait_ns", stats.waits.total);
 }
@@ -105,12 +99,10 @@ void describe(BorrowerStatus& status, auto&& field) {
   field("pid", status.pid);
   field("name", status.name);
   field("volume_id", status.id);
-  describe(status.pod, field);
   field("protection", status.protection);
   field("responsive", status.responsive);
   field("awaits_revival", status.awaits_revival);
   describe(status.volume, field);
-  describe(status.loan, field);
 }
 
 void describe(ContainerStatus& status, auto&& field) {
@@ -207,12 +199,10 @@ void describe(Terms& terms, auto&& field) {
   field("read_deadline_ns", terms.read_deadline);
   field("refusal_grace_ns", terms.refusal_grace);
   field("lends_locally", terms.lends_locally);
-  field("engine", terms.engine);
 }
 
 void describe(Enrolment& enrolment, auto&& field) {
   field("name", enrolment.name);
-  describe(enrolment.pod, field);
   field("protection", enrolment.protection);
   field("credential", enrolment.credential);
   field("donors", enrolment.donors);
@@ -238,7 +228,6 @@ void describe(BorrowerRecord& record, auto&& field) {
   field("disk_lock_device", record.disk_lock.device);
   field("enrolled", record.enrolled);
   describe(record.enrolment, field);
-  field("loan_bytes", record.loan_bytes);
   field("exited", record.exited);
 }
 
@@ -281,8 +270,8 @@ Json write(T value) {
   }
 }
 
-// A missing field keeps its default, so a running pager and an upgraded agent still agree. Throws,
-// as the JSON library does, on a field of the wrong kind.
+// A missing field keeps its default, so a running borrower and an upgraded agent still agree.
+// Throws, as the JSON library does, on a field of the wrong kind.
 template <typename T>
 void read(const Json& json, T& value) {
   if constexpr (Described<T>) {
@@ -322,7 +311,6 @@ std::string dump(const Json& json, int indent) {
 }  // namespace
 
 std::string BorrowerStatus::condition() const {
-  const std::string stall = volume.stalls.reason.empty() ? "" : "stalled: " + volume.stalls.reason;
   if (!responsive) {
     return "not answering";
   }
@@ -330,13 +318,10 @@ std::string BorrowerStatus::condition() const {
     return "HAS LOST PAGES";
   }
   if (volume.unreachable_bytes != 0) {
-    return "PAGES UNREACHABLE" + (stall.empty() ? "" : ", " + stall);
+    return "PAGES UNREACHABLE";
   }
   if (volume.waiting_for_room) {
     return "waiting for room";
-  }
-  if (!stall.empty()) {
-    return stall;
   }
   if (volume.degraded_bytes != 0) {
     return "repairing";

@@ -6,11 +6,8 @@
 #include <variant>
 #include <vector>
 
-#include "base/cpus.h"
 #include "base/local_loan.h"
-#include "base/pod_container.h"
 #include "control/container_status.h"
-#include "control/engine.h"
 #include "donor/donor.h"
 #include "os/lasting_locks.h"
 #include "os/life_lock.h"
@@ -46,11 +43,10 @@ struct ReclaimRequest {  // Answered by ReclaimReport.
   uint64_t bytes = 0;
 };
 
-// Under the swap engine, the command that stays beside a container and holds its cgroup's claim.
+// The command that stays beside a container and holds its cgroup's claim.
 enum class Supervisor : uint8_t { kNone, kRun, kAttach };
 
-// Has the agent start a pager for a container, or open swap to it. Answered by Attached, once the
-// container is watched.
+// Has the agent open swap to a container. Answered by Attached, once the container is watched.
 struct AttachRequest {
   Path cgroup;
   uint64_t cgroup_id = 0;  // See Cgroup::find().
@@ -62,15 +58,13 @@ struct AttachRequest {
   std::string protection;  // Empty for the agent's.
   uint64_t borrow_limit = INT64_MAX;
   uint64_t disk_limit = INT64_MAX;
-  Cpus pager_cpus;  // The agent's cap applies too.
-  bool trust_io_uring = false;
   Supervisor supervisor = Supervisor::kNone;
   uint32_t total_multiple = 0;  // Only from a supervisor. Otherwise the agent's applies.
 };
 
 struct Attached {};
 
-// Under the swap engine: has the agent give a cgroup its own settings back. Answered by Detached.
+// Has the agent give a cgroup its own settings back. Answered by Detached.
 struct DetachRequest {
   Path cgroup;
   uint64_t cgroup_id = 0;
@@ -78,20 +72,15 @@ struct DetachRequest {
 
 struct Detached {};
 
-// What `spillway attach --announce` prints when it has succeeded.
-constexpr std::string_view kAttachedAnnouncement = "attached";
-
 struct BorrowerStatus {
   pid_t pid = 0;
   std::string name;
   VolumeId id{};
-  PodContainer pod;
   std::string protection;
   // If not, the figures are the last that it gave, and all its remote pages count as degraded.
   bool responsive = true;
   bool awaits_revival = false;  // Its process has exited, and its state folder is still there.
   VolumeStats volume;
-  LocalLoan loan;
 
   // For people: "protected", or the worst that is wrong.
   std::string condition() const;
@@ -133,7 +122,7 @@ struct HostStatus {
   std::vector<BorrowingHost> lent_to;
   std::vector<Holding> holdings;
   std::vector<BorrowerStatus> borrowers;
-  std::vector<ContainerStatus> containers;  // Under the swap engine, whose borrowers are its areas.
+  std::vector<ContainerStatus> containers;  // Paged through the borrowers that are swap areas.
   VolumeStats totals;  // Of all this agent's borrowers. The counters keep those that have ended.
 };
 
@@ -156,13 +145,11 @@ struct Terms {
   Duration read_deadline = VolumeOptions().read_deadline;
   Duration refusal_grace = VolumeOptions().refusal_grace;
   bool lends_locally = false;
-  EngineKind engine = EngineKind::kUserfaultfd;  // That of an agent which is too old to say.
 };
 
 // Sent again whenever any of it changes.
 struct Enrolment {
   std::string name;
-  PodContainer pod;
   Protection protection;
   VolumeCredential credential{};
   std::vector<Address> donors;
@@ -195,8 +182,8 @@ struct RepairShare {
   uint64_t bytes_per_second = 0;
 };
 
-// From the agent, to a borrower that has sent a LocalLoan: the most that it may hold from now on.
-// Answered by a LocalLoan, which a borrower also sends whenever that changes.
+// The most that a container may hold of a local loan from now on. Also sent to the swap areas, when
+// the first loan is called and when the last is back.
 struct LoanGrant {
   uint64_t bytes = 0;
   // If it holds more: for how long the excess may go to donors. The rest goes to local disk.
@@ -223,9 +210,8 @@ struct BorrowerRecord {
   ProcessIdentity process;
   LastingLocks::Identity disk_lock;  // Of the file in which the agent has seen it hold its lock.
   bool enrolled = false;
-  Enrolment enrolment;      // With every donor that it has ever had.
-  uint64_t loan_bytes = 0;  // The most that it may be holding of a local loan.
-  bool exited = false;      // If so, its list of donors is complete.
+  Enrolment enrolment;  // With every donor that it has ever had.
+  bool exited = false;  // If so, its list of donors is complete.
 };
 
 // One line, with its newline.

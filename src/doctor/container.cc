@@ -5,7 +5,7 @@
 
 namespace spillway::doctor {
 
-Findings check_container(const Path& path, const EngineChecks& engine) {
+Findings check_container(const Path& path) {
   const Result<Cgroup> cgroup = Cgroup::open(path);
   if (!cgroup) {
     return {failed(cgroup.error().message,
@@ -17,13 +17,9 @@ Findings check_container(const Path& path, const EngineChecks& engine) {
     return {failed("it has no memory limit, and a container is paged only at its limit",
                    "set one, as with `docker update --memory`")};
   }
-  return engine.container(*cgroup, *limit);
-}
-
-Findings check_container_for_swap(const Cgroup& cgroup, uint64_t limit) {
-  return {good(fmt::format("it uses {} of its limit of {}, and is {}", format_size(cgroup.usage()),
-                           format_size(limit),
-                           adviser::has_record(cgroup.path()) ? "opted in" : "not opted in yet"))};
+  return {good(fmt::format("it uses {} of its limit of {}, and is {}", format_size(cgroup->usage()),
+                           format_size(*limit),
+                           adviser::has_record(cgroup->path()) ? "opted in" : "not opted in yet"))};
 }
 
 }  // namespace spillway::doctor

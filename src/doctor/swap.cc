@@ -140,19 +140,19 @@ Findings check_who_is_paged(const swap::Settings& settings) {
 
 }  // namespace
 
-Findings check_kernel_for_swap() {
+Findings check_kernel() {
   utsname system{};
   ::uname(&system);
   if (!can_drop_locked_pages() || !read_file("/proc/swaps")) {
-    return {failed(fmt::format("Linux {} cannot run the swap engine", system.release),
+    return {failed(fmt::format("Linux {} cannot page containers", system.release),
                    "use Linux 5.18 or later, built with CONFIG_SWAP")};
   }
-  return {good(fmt::format("Linux {} can run the swap engine", system.release))};
+  return {good(fmt::format("Linux {} can page containers", system.release))};
 }
 
-Findings check_privileges_for_swap() {
+Findings check_privileges() {
   return {::geteuid() == 0 ? good("root")
-                           : failed("the swap engine needs root", "run this again with sudo")};
+                           : failed("paging needs root", "run this again with sudo")};
 }
 
 Findings check_swap_settings(const HostStatus& status, const Terms& terms) {

@@ -4,11 +4,11 @@
 #include "doctor/findings.h"
 #include "os/file.h"
 
-// Checks for the swap engine. They change nothing.
+// Checks of what paging needs. They change nothing.
 namespace spillway::doctor {
 
-Findings check_kernel_for_swap();
-Findings check_privileges_for_swap();
+Findings check_kernel();
+Findings check_privileges();
 // The server, its standby and its transport, whom the swap is open to, and what keeps the host from
 // hanging when it runs out of memory.
 Findings check_swap(const Path& agent_socket);

@@ -4,7 +4,7 @@
 
 namespace spillway::doctor {
 
-// For the swap engine: whether the slots that the kernel frees can be freed on donors too.
+// Whether the slots that the kernel frees can be freed on donors too.
 Finding check_sweep();
 
 }  // namespace spillway::doctor

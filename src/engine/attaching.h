@@ -1,10 +1,12 @@
 #pragma once
 
-// The steps of `attach` that are the same under every engine.
+// The steps of `attach` that need no agent.
 
 #include <csignal>
+#include <functional>
 
-#include "engine/engine.h"
+#include "base/pod_container.h"
+#include "engine/options.h"
 
 namespace spillway::engine {
 

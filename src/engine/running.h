@@ -1,12 +1,11 @@
 #pragma once
 
-// The steps of `run` that are the same under every engine.
+// The steps of `run` that come before and after its job.
 
 #include <nlohmann/json.hpp>
 
 #include "container/supervision/job.h"
-#include "control/engine.h"
-#include "engine/engine.h"
+#include "engine/options.h"
 
 namespace spillway::engine {
 
@@ -15,12 +14,11 @@ Result<int> in_new_cgroup(const RunOptions& options,
                           const std::function<Result<int>(const Cgroup&)>& body);
 
 struct FinishedJob {
-  EngineKind engine;
   Job::Outcome outcome;
   Duration wall;
-  bool killed = false;  // By the engine.
+  bool killed = false;  // By Spillway.
   std::string summary;  // A line for a terminal, or nothing.
-  // The keys of the report that the engine knows. The others are null.
+  // The keys of the report that are known. The others are null.
   nlohmann::ordered_json figures;
 };
 

@@ -1,5 +1,7 @@
 #include "oci/annotations.h"
 
+#include "base/removed_pager.h"
+
 namespace spillway::oci {
 namespace {
 
@@ -20,8 +22,6 @@ Result<bool> parse_flag(const std::string& value) {
 Status take(std::string_view setting, const std::string& value, Wishes& wishes) {
   if (setting == "enable") {
     TRY_ASSIGN(wishes.enabled, parse_flag(value));
-  } else if (setting == "trust-io-uring") {
-    TRY_ASSIGN(wishes.request.trust_io_uring, parse_flag(value));
   } else if (setting == "memory") {
     TRY_ASSIGN(wishes.request.resident, parse_size(value));
   } else if (setting == "total") {
@@ -30,15 +30,13 @@ Status take(std::string_view setting, const std::string& value, Wishes& wishes) 
     TRY_ASSIGN(wishes.request.borrow_limit, parse_size(value));
   } else if (setting == "disk-limit") {
     TRY_ASSIGN(wishes.request.disk_limit, parse_size(value));
-  } else if (setting == "pager-cpus") {
-    TRY_ASSIGN(wishes.request.pager_cpus, Cpus::parse(value));
   } else if (setting == "protection") {
     TRY(Protection::parse(value));
     wishes.request.protection = value;
+  } else if (setting == "pager-cpus" || setting == "trust-io-uring") {
+    return failure("{}", kPagerWasRemoved);
   } else {
-    return failure(
-        "expected enable, memory, total, borrow-limit, disk-limit, pager-cpus, protection or "
-        "trust-io-uring");
+    return failure("expected enable, memory, total, borrow-limit, disk-limit or protection");
   }
   return {};
 }

@@ -180,14 +180,13 @@ Table borrower_table() {
                 {"OUT/s"},
                 {"IN/s"},
                 {"REPAIR/s"},
-                {"LOAN"},
                 {"PID"}});
 }
 
 Tone tone_of(const BorrowerStatus& borrower) {
   const VolumeStats& volume = borrower.volume;
   if (volume.lost_bytes + volume.unreachable_bytes != 0 || volume.waiting_for_room ||
-      !volume.stalls.reason.empty() || !borrower.responsive) {
+      !borrower.responsive) {
     return Tone::kAlarm;
   }
   return volume.degraded_bytes + volume.makeshift_bytes != 0 ? Tone::kWarning : Tone::kPlain;
@@ -201,7 +200,7 @@ Table::Row borrower_row(const Period& period, const BorrowerStatus& borrower) {
            brief(volume.disk_bytes), brief(volume.degraded_bytes),
            std::to_string(period.per_second(growth.waits.count())), wait_at(growth.waits, 0.99),
            rate(growth.pages_out), rate(growth.pages_in), rate(growth.pages_repaired),
-           brief(borrower.loan.held), std::to_string(borrower.pid)},
+           std::to_string(borrower.pid)},
           tone_of(borrower),
           volume.stored_bytes};
 }

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 
-#include "base/stalls.h"
 #include "base/wait_counts.h"
 
 namespace spillway {
@@ -23,7 +22,6 @@ struct VolumeStats {
   uint64_t donors = 0;
   uint64_t slow_donors = 0;
   bool waiting_for_room = false;
-  Stalls stalls;  // Filled in by the borrower, not by the volume.
 
   // Totals since the start.
   uint64_t pages_out = 0;

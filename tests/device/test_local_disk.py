@@ -37,8 +37,8 @@ def test_a_copy_there_may_not_stand_in_for_a_donors(cluster):
     host.configure(disk_copy=True)
     refusal = spillway("agent", "--config", host.config, check=False, timeout=20)
     assert refusal.returncode != 0
-    assert "disk_copy" in refusal.stderr and "Remove it" in refusal.stderr
-    host.configure(disk_copy=False)
+    assert "disk_copy" in refusal.stderr and "Leave it out" in refusal.stderr
+    host.configure(disk_copy=None)
     host.restart()
 
 

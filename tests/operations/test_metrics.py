@@ -110,7 +110,9 @@ def test_prometheus_finds_the_cluster_serves_the_dashboard_and_raises_an_alert(
 
     queries = dict(dashboard_queries())
     named = re.findall(r"spillway_\w+", " ".join([*queries, *(alert["expr"] for alert in ALERTS)]))
-    assert set(named) - prometheus.metric_names() == set()
+    # No container is paged here, so those metrics are declared and have no series.
+    of_containers = re.findall(r"# TYPE (spillway_container_\w+)", cluster[0].metrics())
+    assert set(named) - prometheus.metric_names() - set(of_containers) == set()
     for query, legend in queries.items():
         result = prometheus.query(query)
         assert result, f"{query} shows nothing"

@@ -4,7 +4,6 @@ import contextlib
 import fcntl
 import json
 import os
-import signal
 import socket
 import struct
 import subprocess
@@ -231,28 +230,6 @@ def test_cluster_up_follows_no_link_in_a_folder_that_they_can_change(cleanup, tr
                        check=False)
     assert canary.read_text() == "root's own"
     assert refusal.returncode == 1 and "another user" in refusal.stderr
-
-
-@pytest.mark.parametrize("trap", ["their file", "their link"])
-def test_the_agent_does_without_a_disk_board_that_they_have_made(cluster, tmp_path, trap):
-    canary, board = tmp_path / "canary", tmp_path / "board"
-    canary.write_text("as it was")
-    board.symlink_to(canary) if trap == "their link" else canary.rename(board)
-    os.lchown(board, NOBODY, NOBODY)
-    cluster[0].configure(disk_board=str(board))
-    cluster[0].restart()
-    assert board.read_bytes() == b"as it was"
-
-
-def test_nor_does_it_wait_for_their_lease_on_one(cluster, tmp_path):
-    board = tmp_path / "board"
-    board.touch()
-    os.chown(board, NOBODY, NOBODY)
-    with board.open() as file:
-        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # Which is ignored.
-        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-        cluster[0].configure(disk_board=str(board))
-        cluster[0].restart()
 
 
 def test_top_waits_its_turn_behind_their_calls(cleanup, cluster):

@@ -29,8 +29,7 @@ OVERHEAD = 10 * MIB
 @pytest.mark.parametrize("unsaved_limit", [0, "2G"])
 def test_a_reclaim_waits_only_for_pages_that_are_on_no_disk(disk_rate, other_holder, borrowers,
                                                             unsaved_limit):
-    cluster = Cluster(hosts=5, lend=0, slab="32M", unsaved_limit=unsaved_limit, overtime_seconds=0,
-                      refusal_grace_seconds=5)
+    cluster = Cluster(hosts=5, lend=0, slab="32M", unsaved_limit=unsaved_limit, refusal_grace_seconds=5)
     must_be_late = unsaved_limit != 0 and borrowers == "paused"
     with Cgroup.create() as cgroup, cluster:
         borrower, donor, other, *spares = cluster.hosts

@@ -159,11 +159,10 @@ def test_only_what_the_host_gives_may_be_asked_for(cluster, run):
     for options, reason in [(("--protection", "3"), "survives fewer failures"),
                             (("--protection", "4+2"), "survives fewer failures"),
                             (("--borrow-limit", "2G"), "`borrow_limit` of 1.0 GiB"),
-                            (("--disk-limit", "2G"), "`disk_limit` of 1.0 GiB"),
-                            (("--demand-only",), "userfaultfd")]:
+                            (("--disk-limit", "2G"), "`disk_limit` of 1.0 GiB")]:
         outcome = run(*options, command=("echo", "ran")).finish()
         assert (outcome.status, outcome.output) == (1, "") and reason in outcome.log
-    allowed = ("--protection", "2+1", "--borrow-limit", "1G", "--trust-io-uring", "--pager-cpus", "1")
+    allowed = ("--protection", "2+1", "--borrow-limit", "1G")
     assert run(*allowed, command=("sh", "-c", "exit 7")).finish().status == 7
 
 

@@ -34,7 +34,7 @@ def follow():
 
 
 def uninstall():
-    """Undoes `install`. Pages in swap come home, and pagers go on until their containers end."""
+    """Undoes `install`. Pages in swap come home."""
     agent.uninstall()
     containerd.uninstall()
     print("Spillway has been removed from the node")

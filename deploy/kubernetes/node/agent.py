@@ -1,4 +1,4 @@
-"""The program and the agent's service on the node. Nothing here ever signals a pager."""
+"""The program and the agent's service on the node."""
 
 import hashlib
 import re
@@ -58,7 +58,7 @@ def _copy_version(version):
 
 
 def _remove_versions_but(version):
-    """Running pagers keep the files that they have mapped."""
+    """Running processes keep the files that they have mapped."""
     for folder in host.path(HOME).iterdir():
         if folder.is_dir() and not folder.is_symlink() and folder.name != version.name:
             shutil.rmtree(folder)

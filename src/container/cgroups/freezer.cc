@@ -1,9 +1,7 @@
 #include "container/cgroups/freezer.h"
 
-#include <sched.h>
 #include <sys/ptrace.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include "base/text.h"
 #include "container/cgroups/hierarchy.h"
@@ -31,7 +29,7 @@ Status set_frozen_at(const Path& freezer, bool frozen) {
 }
 
 // They stay stopped until the calling thread exits. One that cannot be traced runs until it is
-// frozen, unless it is the pager that traces it.
+// frozen.
 std::set<pid_t> interrupt_every_thread(const Cgroup& cgroup) {
   std::set<pid_t> processes;
   std::set<pid_t> threads;
@@ -50,16 +48,6 @@ std::set<pid_t> interrupt_every_thread(const Cgroup& cgroup) {
     }
   }
   return processes;
-}
-
-// A new cgroup namespace has its maker's cgroups for its root, for good. A fork that waits for the
-// paused pager has yet to make it, and stands still anyway. The flags of clone3() may be cold.
-bool may_be_about_to_make_a_namespace(pid_t thread) {
-  const auto call = wait_channel(thread).starts_with("userfaultfd_event_wait")
-                        ? sleeping_call(thread)
-                        : std::nullopt;
-  return call && (call->number == SYS_clone3 ||
-                  (call->number == SYS_clone && (call->arguments[0] & CLONE_NEWCGROUP) != 0));
 }
 
 void move_back_from(const Path& freezer) {
@@ -106,13 +94,6 @@ Status Freezer::move_and_freeze(std::string_view hierarchy) {
       }
       made_.insert(freezer);
       (void)write_file(freezer / "cgroup.procs", std::to_string(process));
-      for (const pid_t thread : threads_of(process)) {
-        // Version 2's freezer takes a process whole or not at all.
-        if (may_be_about_to_make_a_namespace(thread) &&
-            !write_file(*usual / "tasks", std::to_string(thread))) {
-          (void)write_file(*usual / "cgroup.procs", std::to_string(process));
-        }
-      }
       TRY(set_frozen_at(freezer, true));
     }
     const std::vector<pid_t> listed = cgroup_.processes();

@@ -1,41 +1,21 @@
 #include "container/supervision/job.h"
 
-#include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <functional>
 
 #include "base/clock.h"
 #include "container/cgroups/shown_limit.h"
-#include "container/procfs.h"
 #include "os/pidfd.h"
 #include "os/spawn.h"
 
 namespace spillway {
 namespace {
-
-constexpr Duration kForksFinishWithin = 5s;
-constexpr int kForkCheckMilliseconds = 20;
-
-// A fork that spans a SIGSTOP to the process group and the SIGCONT after it makes a child that gets
-// only the first. A fork waits for us, and we stop with the group, so here that is no rare thing.
-void resume_children_left_stopped(const Cgroup& cgroup) {
-  for (const pid_t process : cgroup.processes()) {
-    const auto stat = thread_stat(process);
-    if (stat && stat->state == 'T' && ::getpgid(process) == ::getpgrp()) {
-      const long call = sleeping_call(process).value_or(SleepingCall{}).number;
-      if (call == SYS_clone || call == SYS_clone3 || call == SYS_fork) {
-        ::kill(process, SIGCONT);
-      }
-    }
-  }
-}
 
 // All but those that are about this process itself, and those of job control.
 sigset_t signals_to_pass_on() {
@@ -53,23 +33,6 @@ sigset_t signals_to_pass_on() {
 bool is_meant_for_the_command(int signal) {
   return signal == SIGALRM ||
          ((signal == SIGHUP || signal == SIGCONT) && ::getsid(0) == ::getpid());
-}
-
-// For the child: tells its parent the number. The descriptor must stay open until the exec.
-Fd offer_descriptor(Fd descriptor, Fd to_parent) {
-  if (const int number = descriptor.get(); descriptor) {
-    (void)!::write(to_parent.get(), &number, sizeof number);
-  }
-  return descriptor;
-}
-
-Fd offered_descriptor(pid_t child, const Fd& from_child) {
-  int number = 0;
-  if (::read(from_child.get(), &number, sizeof number) != sizeof number) {
-    return {};
-  }
-  Result<Fd> copy = borrow_descriptor(child, number);
-  return copy ? *std::move(copy) : Fd();
 }
 
 [[noreturn]] void become(const std::vector<std::string>& command, const Fd& entrance, const Fd& go,
@@ -97,19 +60,13 @@ Duration cpu_time_in(const rusage& usage) {
 }  // namespace
 
 Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cgroup,
-                       uint64_t shown_limit, const std::function<Fd()>& in_child) {
+                       uint64_t shown_limit) {
   TRY_ASSIGN(const Fd entrance, cgroup.open_entrance());
   const sigset_t passed_on = signals_to_pass_on();
   sigset_t original;
   ::sigprocmask(SIG_BLOCK, &passed_on, &original);
   Fd signals(::signalfd(-1, &passed_on, SFD_CLOEXEC | SFD_NONBLOCK));
   Fd go(::eventfd(0, EFD_CLOEXEC));
-  std::array<int, 2> ends{};
-  if (::pipe2(ends.data(), O_CLOEXEC) < 0) {
-    return errno_failure("start {}", command[0]);
-  }
-  const Fd from_child(ends[0]);
-  Fd to_parent(ends[1]);
   // If our caller ignores SIGCHLD, the kernel would throw the command's status away.
   const auto on_child = std::signal(SIGCHLD, SIG_DFL);
   const pid_t process = ::fork();
@@ -118,15 +75,12 @@ Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cg
   }
   if (process == 0) {
     std::signal(SIGCHLD, on_child);
-    const Fd offered = offer_descriptor(in_child ? in_child() : Fd(), std::move(to_parent));
     become(command, entrance, go, original, [&] {
       return shown_limit == 0 ? Status() : show_limit_to_self(cgroup.version(), shown_limit);
     });
   }
-  to_parent.reset();
   TRY_ASSIGN(Fd handle, open_pidfd(process));
-  return Job(cgroup, process, std::move(handle), std::move(signals), std::move(go),
-             offered_descriptor(process, from_child));
+  return Job(process, std::move(handle), std::move(signals), std::move(go));
 }
 
 void Job::count_all_cpu_time() {
@@ -137,56 +91,34 @@ void Job::count_all_cpu_time() {
   }
 }
 
-Job::Signal Job::next_signal(LoanInterlude& interlude) const {
+Job::Signal Job::next_signal() const {
   signalfd_siginfo info{};
   if (::read(signals_.get(), &info, sizeof info) < 0 ||
       info.ssi_pid == static_cast<uint32_t>(::getpid())) {
     return {};
   }
   const Signal signal{static_cast<int>(info.ssi_signo), info.ssi_code == SI_KERNEL};
-  if (signal.from_the_kernel) {
-    return is_meant_for_the_command(signal.number) ? signal : Signal{};
-  }
-  if (signal.number != SIGCONT) {
-    return signal;
-  }
-  if (info.ssi_code == SI_USER || info.ssi_code == SI_TKILL) {
-    interlude.cancel();
-    return signal;
-  }
-  if (info.ssi_code == SI_QUEUE) {  // From resume(). Any other tells of the watchdog's death.
-    interlude.begin();
-  }
-  return {};
+  return !signal.from_the_kernel || is_meant_for_the_command(signal.number) ? signal : Signal{};
 }
 
-Job::Outcome Job::wait(const Remains& remains, StopGuard stop_guard) const {
+Job::Outcome Job::wait(const Remains& remains) const {
   ::eventfd_write(go_.get(), 1);
   std::array waits = {pollfd{handle_.get(), POLLIN}, pollfd{signals_.get(), POLLIN}};
-  LoanInterlude interlude(cgroup_, stop_guard);
-  for (Instant wary_until{}; waits[0].revents == 0;) {
-    const bool wary = monotonic_now() < wary_until;
-    ::poll(waits.data(), waits.size(), wary || interlude.is_on() ? kForkCheckMilliseconds : -1);
-    const int signal = next_signal(interlude).number;
-    interlude.review();
-    (void)send_signal(handle_, signal);
-    if (signal == SIGCONT) {
-      wary_until = monotonic_now() + kForksFinishWithin;
-    } else if (wary && !interlude.is_on()) {
-      resume_children_left_stopped(cgroup_);
-    }
+  while (waits[0].revents == 0) {
+    ::poll(waits.data(), waits.size(), -1);
+    (void)send_signal(handle_, next_signal().number);
   }
   Outcome outcome;
   rusage usage{};
   ::wait4(process_, &outcome.wait_status, 0, &usage);
-  wait_for_orphans(remains, interlude);
+  wait_for_orphans(remains);
   // The first misses orphans, and the second setuid programs.
   outcome.cpu_time = std::max(cpu_time_in(usage), clock_ ? clock_->used() : Duration{});
   return outcome;
 }
 
-// They may have pages out, so leaving would mean killing them.
-void Job::wait_for_orphans(const Remains& remains, LoanInterlude& interlude) const {
+// They are still in the cgroup, whose claim and removal are ours.
+void Job::wait_for_orphans(const Remains& remains) const {
   const Instant start = monotonic_now();
   bool explained = false;
   while (!remains.have_ended()) {
@@ -197,8 +129,7 @@ void Job::wait_for_orphans(const Remains& remains, LoanInterlude& interlude) con
     }
     pollfd signalled{signals_.get(), POLLIN};
     ::poll(&signalled, 1, explained ? 200 : 5);
-    const Signal signal = next_signal(interlude);
-    interlude.review();
+    const Signal signal = next_signal();
     // An alarm ends with the command, and a terminal reaches only the command's group.
     if (signal.number == 0 || (signal.from_the_kernel && signal.number == SIGALRM)) {
       continue;

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "container/cgroups/cgroup.h"
-#include "container/supervision/loan_interlude.h"
 #include "container/supervision/process_tree_clock.h"
 
 namespace spillway {
@@ -28,12 +27,9 @@ class Job {
 
   // Blocks the signals that are to be passed on, so call it before starting any thread. A command
   // that cannot be run exits with 126 or 127, as in a shell. Unless `shown_limit` is zero, the
-  // command reads that as its cgroup's limit. `in_child` is the first thing that its process runs.
+  // command reads that as its cgroup's limit.
   static Result<Job> start(const std::vector<std::string>& command, const Cgroup& cgroup,
-                           uint64_t shown_limit, const std::function<Fd()>& in_child = {});
-
-  // A copy of what `in_child` returned, if anything. Call it once, before wait().
-  Fd take_childs_descriptor() { return std::move(childs_descriptor_); }
+                           uint64_t shown_limit);
 
   // Has the outcome's processor time include orphans, or warns that it cannot. That slows the job's
   // context switches a little, so call it only if the figure is wanted, and before wait().
@@ -41,7 +37,7 @@ class Job {
 
   // Lets the command begin, which until now it has not. Passes signals on until the command and
   // everything that it started have exited.
-  Outcome wait(const Remains& remains, StopGuard stop_guard = stop_unconditionally) const;
+  Outcome wait(const Remains& remains) const;
 
  private:
   struct Signal {
@@ -49,23 +45,19 @@ class Job {
     bool from_the_kernel = false;
   };
 
-  Job(const Cgroup& cgroup, pid_t process, Fd handle, Fd signals, Fd go, Fd childs_descriptor)
-      : cgroup_(cgroup),
-        process_(process),
+  Job(pid_t process, Fd handle, Fd signals, Fd go)
+      : process_(process),
         handle_(std::move(handle)),
         signals_(std::move(signals)),
-        go_(std::move(go)),
-        childs_descriptor_(std::move(childs_descriptor)) {}
+        go_(std::move(go)) {}
 
-  Signal next_signal(LoanInterlude& interlude) const;
-  void wait_for_orphans(const Remains& remains, LoanInterlude& interlude) const;
+  Signal next_signal() const;
+  void wait_for_orphans(const Remains& remains) const;
 
-  const Cgroup& cgroup_;
   pid_t process_;
   Fd handle_;
   Fd signals_;
   Fd go_;
-  Fd childs_descriptor_;
   std::optional<ProcessTreeClock> clock_;
 };
 

@@ -1,7 +1,6 @@
 #include "container/supervision/kill_notice.h"
 
 #include <fcntl.h>
-#include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
@@ -15,8 +14,6 @@
 namespace spillway {
 namespace {
 
-// A container that has lost its donors would otherwise get a line for each page.
-constexpr int kMostNotices = 4;
 constexpr Duration kNoticePatience = 250ms;
 
 bool is_of_type(const Fd& file, mode_t type) {
@@ -80,26 +77,6 @@ std::future<void> start_writing(const NoticeTargets& targets, std::string_view r
   return written;
 }
 
-class KillNoticeSink : public spdlog::sinks::base_sink<std::mutex> {
- public:
-  explicit KillNoticeSink(NoticeTargets targets) : targets_(std::move(targets)) {}
-
- private:
-  void sink_it_(const spdlog::details::log_msg& message) override {
-    if (notices_ == kMostNotices) {
-      return;
-    }
-    ++notices_;
-    // The logger catches a failure to start the thread.
-    start_writing(targets_, fmt::to_string(message.payload)).wait_for(kNoticePatience);
-  }
-
-  void flush_() override {}
-
-  const NoticeTargets targets_;
-  int notices_ = 0;
-};
-
 }  // namespace
 
 void send_kill_notice(const Cgroup& container, const Path& termination_log,
@@ -109,12 +86,6 @@ void send_kill_notice(const Cgroup& container, const Path& termination_log,
   } catch (const std::system_error& error) {
     spdlog::warn("cannot tell {} why it is killed: {}", container.path().string(), error.what());
   }
-}
-
-void copy_kill_reasons_to(const Cgroup& container, const Path& termination_log) {
-  const auto sink = std::make_shared<KillNoticeSink>(find_targets(container, termination_log));
-  sink->set_level(spdlog::level::critical);
-  spdlog::default_logger()->sinks().push_back(sink);
 }
 
 }  // namespace spillway
