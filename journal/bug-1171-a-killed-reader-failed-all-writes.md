@@ -1,6 +1,6 @@
 # Bug 1171: a killed reader of shared memory had everybody's writes fail
 
-Status: fixed. Found by: an independent reading of the fix of [bug 1092](bug-1092-killed-with-shared-memory.md), which caused it.
+Status: fixed. Found by: an independent reading of the fix of [bug 1092](bug-1092-killed-job-waits-for-a-shared-page.md), which caused it.
 
 **How it showed.** With silent donors and no local disk, a killed `cat` of a tmpfs file went on waiting for its page. In 20 s the server failed half a million of another job's writes, to no avail. Nothing was lost.
 

@@ -1,6 +1,6 @@
 # Bug 1241: in an inner cgroup, the adviser kills an innocent process before the runaway
 
-Status: fixed. Found by: an independent check of the fixes to the adviser. It is a gap in the fix of [bug 1100](bug-1100-inner-runaway.md).
+Status: fixed. Found by: an independent check of the fixes to the adviser. It is a gap in the fix of [bug 1100](bug-1100-inner-runaway-killed-the-whole.md).
 
 **How it showed.** An inner cgroup that may not swap has a server of 56 MiB, and a runaway. Unpaged, the kernel kills the runaway alone. Paged, the adviser kills the server and then the runaway,
 if the server's `oom_score_adj` is -1000, or if the runaway's memory is shared. That breaks B7.

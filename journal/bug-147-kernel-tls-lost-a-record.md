@@ -8,7 +8,7 @@ first three pages did not hold the record. Nothing was logged.
 **Cause.** The kernel decrypts straight into the program's pages, and holds them by plain references, as NFS does. Those do not stop a move. The pager did not know of this user of
 them, so it evicted the pages unchecked, and the record went into pages that were no longer the program's.
 
-**Fix.** Where the kernel has TLS, every private page gets the [reference check](../docs/limits.md#hosts-with-nfs-ceph-or-fuse). The counts of TLS sockets would be a narrower sign, but they are by
+**Fix.** Where the kernel has TLS, every private page gets the reference check. The counts of TLS sockets would be a narrower sign, but they are by
 network namespace, and a socket can come from another. Shared pages that may have been written were always checked.
 
 **The other users of plain references,** going by the symbols that the modules of Debian's 6.12 cloud kernel import, and from memory for the rest. Ceph, NFS, ublk and vhost-scsi were known. KVM, Nitro Enclaves and VMCI

@@ -10,7 +10,7 @@ worked. On 6.12 with cgroup v2, the same scene was still not frozen after 11 s, 
 ## Why no fix is possible
 
 A freezer takes a thread that sleeps with `TASK_FREEZABLE`, or one that reaches `get_signal()` on its way to user mode. `handle_userfault()` does not sleep so. The freezer's signal does wake it, but a fault in the kernel's own copy
-is then simply made again: that is the spinning of [threads with a signal pending](../docs/limits.md#small-things). So the call leaves the kernel only when the page arrives, the page is poisoned, or the process is killed.
+is then simply made again: that is the spinning of threads with a signal pending. So the call leaves the kernel only when the page arrives, the page is poisoned, or the process is killed.
 
 The watchdog has no pages, and nobody has while the donors are silent. Poison would turn a failed pause into a call that has failed, and may have taken its bytes from a socket. No fix is left to try.
 

@@ -14,7 +14,7 @@ If nothing else can be evicted, the container gets its reserve, which the debugg
 when it runs again. It is not killed as hopeless: the first
 version of this fix did that, and `test_a_container_that_waits_for_a_stopped_helper_is_not_killed_as_hopeless` now guards against it.
 
-**In a reference check,** which every eviction has on [a host with NFS or the like](../docs/limits.md#hosts-with-nfs-ceph-or-fuse), under `attach` and the hook, and after a `vmsplice`, the
+**In a reference check,** which every eviction has on a host with NFS or the like, under `attach` and the hook, and after a `vmsplice`, the
 wait could not just be abandoned: a page that the helper moved back late would be both in the process and on the map as out. So it went on without end, or the pages were taken unchecked, which was part of
 [bug 27](bug-27-pipes-missed-writes.md). Now every step gives a tracer 200 ms. The pages that are left are then pinned, which makes the kernel refuse to drop or move them. They count as arriving, so faults on
 them wait, wherever `mremap` takes them, and a child that is forked meanwhile gets what they hold by then. The evicting thread lets go of the helper and the layout, has a new thread take its place, and puts the very pages

@@ -24,7 +24,7 @@ write protection did the same. And the exit word of a thread that glibc had not 
 |---|---|
 | Refer `exit` to the pager | It does not cover a kill, nor `attach`. A referred call can fail with `EINTR` ([bug 43](bug-43-priority-inheriting-mutex-aborted.md)), and fails for good without a pager. |
 | Do afterwards what the kernel could not | It forgets a dead thread's word and list, and tells nobody of the failure. To find them by their contents would be to write into a program on a guess. |
-| Stop every process for every batch | It closes the gap of the first. But every program would then meet [what a stop can do to a call](../docs/limits.md#small-things) hundreds of times a second. |
+| Stop every process for every batch | It closes the gap of the first. But every program would then meet what a stop can do to a call hundreds of times a second. |
 | Ask glibc's threads for their words too | A stop and a borrowed thread for each thread of every program, for a call that already breaks `pthread_join`. It could be made again at any time. |
 | Read each thread's word with an eBPF iterator | It needs no stop, and would find a word that is named late. But the pager would load code into the kernel, and still need today's way where that is refused. |
 
@@ -43,12 +43,12 @@ Each was a change of a few lines, run on four crowded cores. Neither was kept.
 
 **Stopping every process for every batch, from the start.** The test of [bug 97](bug-97-join-of-a-brief-thread-hung.md) then passed. The three with a word that is cold when it is named, or that is named late, failed as before.
 Of the first 177 hazards and scenes, two failed, since the page of a futex that they need cold was kept in. A program with 200 sleeping threads took 4.7 s for 2.0 (one run each). An ordinary one with two threads was found traced in 84 of 400 looks while
-it paged, and in none before. A debugger cannot attach then, and [all else that a stop can do](../docs/limits.md#small-things) would come to every program, to spare a few their first milliseconds of such use.
+it paged, and in none before. A debugger cannot attach then, and all else that a stop can do would come to every program, to spare a few their first milliseconds of such use.
 
 **Asking glibc's threads for their words too, twice a second.** `thread_of_glibc_names_another_exit_word` then passed. But a thread must leave its call to answer, and four tests
 failed that passed without it; in one, a waiting `read` or `epoll_wait` went on with the file that had got its descriptor's number. That was with [stops that left threads in their calls](bug-77-rest-of-a-write-went-to-another-file.md#the-attempt-that-was-undone), which have since been undone,
 with those tests. So it was tried again, with today's stops. The test passed 2 runs of 2. But in an ordinary Python program with ten threads, which paged for 10 s, a sleeping thread was woken 106 and 103 times, and without the asking never.
-Every paged program would meet [what a stop can do](../docs/limits.md#small-things), for the sake of a call that breaks `pthread_join` anyway. And a word that is named between two questions would still be missed.
+Every paged program would meet what a stop can do, for the sake of a call that breaks `pthread_join` anyway. And a word that is named between two questions would still be missed.
 
 ## Why no fix is possible for a word that is cold when `clone` names it
 

@@ -5,7 +5,7 @@ Status: partly fixed. Found by: an outside review of b583d3d.
 | call | cause | now | left |
 |---|---|---|---|
 | `unshare(CLONE_NEWUSER)`, `setns`, `seccomp(TSYNC)` | The helper is a second thread, with a filter of its own. | Under `run` the call is referred to the pager, which dismisses the helper, lets the call through, and attaches again. | The hook, `attach` and `--trust-io-uring`: a referred call fails for good once the listener has closed, and those have none or may let go. A `setns` that names no type. |
-| `recvmsg(MSG_WAITALL)`, `splice`, `sendmmsg` | A stop cut them short. | They are completed, as are `recvmmsg`, `io_getevents`, `copy_file_range` and a read with `SO_RCVLOWAT`. | The few in [the limits](../docs/limits.md#small-things), such as a `recvmsg` with room for ancillary data, whose size the kernel has overwritten. An ignored signal can still cut a call of a thread that is not traced while the first is. |
+| `recvmsg(MSG_WAITALL)`, `splice`, `sendmmsg` | A stop cut them short. | They are completed, as are `recvmmsg`, `io_getevents`, `copy_file_range` and a read with `SO_RCVLOWAT`. | The few in the limits, such as a `recvmsg` with room for ancillary data, whose size the kernel has overwritten. An ignored signal can still cut a call of a thread that is not traced while the first is. |
 | `mremap` of a range that was partly mapped again | The new part was unregistered, and did not merge. | It is registered as the unmapping is read. That must precede any question about it, since `UFFDIO_CONTINUE` gives a mapping the `anon_vma` that keeps it apart. | A part that is written first, or fills a hole: [bug 78](bug-78-failed-mremap-took-data-away.md). |
 | `brk` in a large heap | The same. | See [bug 51](bug-51-out-of-mappings.md). | |
 | `/proc/PID/mem` | It faults without leave to retry, and a userfaultfd then fails the fault without telling anyone. | Unchanged. | All of it. No filter can tell such a read from others, and a debugger outside is under none. |

@@ -5,7 +5,7 @@ Status: partly fixed. Found by: an outside review of b583d3d.
 Memfds, tmpfs, System V segments and written pages of private file mappings stay resident. So does a process that the pager cannot enter: one
 with an io_uring under `attach`, one that has changed the PID namespace of its children and may not change it back, or one that may have no more threads. If that fills the limit, the
 container is killed with a message, as it would be killed with no pager. Guards, `SHM_REMAP`, `remap_file_pages` and a program's own userfaultfd
-are refused with an error. [The limits](../docs/limits.md#kills) list them all.
+are refused with an error. The limits list them all.
 
 **What is fixed.** A process at its `RLIMIT_NPROC` now gets its helper. If the `clone` fails with `EAGAIN`, the pager waits until every thread has stopped, so that no child can inherit the change, and raises the limit for a second try.
 It costs other processes nothing. In the guest, `test_a_process_that_may_make_no_thread_is_paged` shows it. That fails on b0dacdb.

@@ -94,7 +94,7 @@ that passes on the bare kernel. [docs/limits.md](../docs/limits.md) tells users 
 | blocks in `writev` during a hold | a short count | fixed |
 | enters a mount namespace | `EINVAL` | fixed |
 | installs and removes guard regions (`MADV_GUARD_INSTALL`, Linux 6.13) over cold pages | **stale bytes**, not zeros: the kernel sends no event | now refused, except in [one case](../docs/limits.md) under `attach` |
-| lets a thread die holding a robust mutex on a cold page | the mutex stays locked for ever | fixed, but for [one gap](../docs/limits.md#hangs) |
+| lets a thread die holding a robust mutex on a cold page | the mutex stays locked for ever | fixed, but for one gap |
 | maps over part of a paged mapping, then `mremap`s the whole | `EFAULT`: the parts never merge again | open |
 | grows its heap in 3,000 steps near the limit | 190 to 900 mappings, not one | open |
 | has a seccomp filter that kills on `ioctl` | SIGSYS, from the helper's calls | open, now logged |
@@ -528,7 +528,7 @@ in a child without a helper. Asking whether a shared page is registered took its
 memory could land in a shared mapping that had grown over its place. And a process of the container that could not be examined was taken not to map the object.
 The sorting of private pages, which moved into `EvictedPages`, does what it did.
 
-**What can still go unnoticed** is in [the limits](../docs/shared-memory.md#what-a-program-can-notice). A pipe after `vmsplice`, and a mutex whose owner dies just as it locks it, fare
+**What can still go unnoticed** is in the limits. A pipe after `vmsplice`, and a mutex whose owner dies just as it locks it, fare
 no better with private memory. `map_files` and a device that is handed in later take a privileged tool. Drivers that are not on the list remain, since no call keeps a reader from
 pinning a page. So does a `MADV_REMOVE` whose range another thread unmaps during the call: the event names only addresses, and by then they mean nothing.
 

@@ -689,7 +689,7 @@ One run of `make promises`, six at a time on 20 cores, while guests used the oth
 | B3 | In `unsaved_disturb`, 12 MiB that could not be saved came late, at a load of 100 (probably 1067) |
 | B3 | Three partial reclaims seemed 4 to 12 MiB short. Probably the judge's fault: each is just what must have been unparked between its two looks, which newly parked slabs hid. The judge is unchanged. |
 | B5 | A host that crashes or reboots (57), and `swap_freed` on a kernel that cannot be swept (444) |
-| B7, G3 | Calls under the pager, as [its known issues](../docs/pager-known-issues.md) and limits have them. The report shows 20 of the 23; they were not matched to bugs one by one. |
+| B7, G3 | Calls under the pager, as its known issues and limits have them. The report shows 20 of the 23; they were not matched to bugs one by one. |
 | G5 | A signal to the group came twice, under both engines (179) |
 | G6 | In `swap_disturb` and `swap_totals`, jobs held up to 106 MiB under a limit of 48, with renewals in full pools (460) |
 | F5, G2 | In `swap_disturb`, two jobs were stuck for 10 s during such a renewal, and a call of a third failed. It could not record which; probably bugs 460 and 365, though the agent ran. |

@@ -2,7 +2,7 @@
 
 PostgreSQL keeps its tables in `shared_buffers`, one anonymous shared mapping. At 20% over, that alone was more than
 the limit, and the container was killed for being full of what could not be paged.
-[The documents](../docs/shared-memory.md) say how it works now. This says why.
+The documents say how it works now. This says why.
 
 ## Ourselves, or the kernel's swap
 

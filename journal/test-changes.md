@@ -176,7 +176,7 @@ Someone who wrote none of it read every change to a test, the harness and the ch
 
 | looser | now |
 |---|---|
-| `test_a_swapped_descriptor_lets_no_child_out` passed though the pager killed the program, which it did not before bug 62's fix came back. | That kill is an expected failure, and [the limits](../docs/limits.md#kills) name it. |
+| `test_a_swapped_descriptor_lets_no_child_out` passed though the pager killed the program, which it did not before bug 62's fix came back. | That kill is an expected failure, and the limits name it. |
 | Two tests of reboots took away the route to every donor, not only to the first (bug 308). | They try both. With one cut off, the record may change, since the other donor is told at once. |
 | An expected timeout (bugs 44, 189, 262, 281, 327) would have hidden a wrong byte that another process of the container had met before. | `Container.finish` fails on that. |
 | `a_write_stays_with_its_file_despite_stops` failed on crowded cores, and was made to wait until its writer sleeps. | The first timing is kept, as an expected failure of bug 77. It failed 2 runs of 124, and 1 of 100 on 32d0031, so the bug is not new. |

@@ -48,7 +48,7 @@ That needs none of those features.
 `child_makes_one_large_read_at_once` was [bug 199](bug-199-child-read-thrashes.md).
 
 `others_discard_while_many_threads_fault_with_a_signal_pending` did not fail in some 70 runs on four crowded cores, but took from 1 to 29 s. Its 200 sleepers spin in their faults whenever the
-pager stops the process, and [are confined to one processor](../docs/limits.md#small-things) so that events can be read. Any other thread that is on that processor then waits for 200
+pager stops the process, and are confined to one processor so that events can be read. Any other thread that is on that processor then waits for 200
 time slices, and on a crowded machine the kernel does not move it. We saw one of the pager's threads runnable there at each look for 20 s. A discarding thread that is
 caught so keeps the layout changing, and so the others spinning. That would explain a timeout; no failure's output was kept. Giving the confined threads `SCHED_IDLE` halved the time in six runs,
 but in six more one took 136 s, so we did not keep that.
@@ -95,7 +95,7 @@ on 1 to 16 crowded cores.
 ## A socket's stream out of step
 
 The soak met this twice, in a hazard that did not check what `recv` returned. Either that call had
-come back short, or the pager, which [completes the transfers](../src/pager/process/tracing/interrupted_call.h)
+come back short, or the pager, which completes the transfers
 that its stops cut short, had skipped or repeated bytes.
 
 To tell which, four pairs of threads sent streams whose every byte depends on its offset, through
@@ -109,7 +109,7 @@ In half the runs the pager was also paused at random.
 
 So the pager keeps a stream in step, and a short `recv` does happen, so we put it down to that. The kernel drops an
 ignored signal unless the process's first thread is traced, and then may wake any thread with it,
-also one that we have let go. [docs/limits.md](../docs/limits.md#errors) lists it. We did not find the
+also one that we have let go. docs/limits.md lists it. We did not find the
 cause of the other three.
 
 ## What the hunt found instead
@@ -125,7 +125,7 @@ died on two cores and 5 of 10 on ten. Now a result that equals the call's number
 next instruction is not a `syscall`, and 20 of 20 pass.
 
 The same test showed that `mremap` with no rest at all can keep the thread that reads events so busy
-that it never lets go of the space's lock. That is [open](../docs/limits.md#hangs).
+that it never lets go of the space's lock. That is open.
 
 ## A container that fell silent
 
@@ -156,7 +156,7 @@ the `mmap` with which `malloc` makes a new thread's arena. To show it, we stoppe
 first 20 ms of `flood_by_stores` and `flood_by_populate` at 48 MiB. In about a fifth of the runs the program died so.
 We then preloaded a `new_handler` that notes `errno`, waits for the pager and lets `new` try again. Of 166 runs, 25 called
 it, all with `ENOMEM`, and none threw; in 14 more the program's own `mmap` was refused. So no heap was damaged. It is
-[a limit](../docs/limits.md#the-limit) of cgroup v1, and is not mended.
+a limit of cgroup v1, and is not mended.
 
 ## `top` ignoring a resize
 
