@@ -3,7 +3,7 @@ add_subdirectory(world)
 file(GLOB sources CONFIGURE_DEPENDS *.cc cluster/*.cc chaos/*.cc fleet/*.cc)
 add_library(spillway_simulator OBJECT ${sources})
 target_link_libraries(spillway_simulator
-                      PUBLIC spillway_world spillway_donor spillway_volume spillway_command)
+                      PUBLIC spillway_world spillway_donor spillway_volume spillway_command spillway_os)
 use_precompiled_header(spillway_simulator)
 compile_by_folder(spillway_simulator)
 

@@ -59,7 +59,7 @@ class DiskSlab {
   // those outside the extents.
   virtual void save(std::span<const Extent> extents, Bytes memory, Written done) = 0;
   // Takes as much room again, unless that is scarce. From then on a save costs about as much as
-  // its bytes, and at least a block, however they are scattered; write() and place() are of no use.
+  // its bytes, and at least a block, however they are scattered; write() is of no use.
   [[nodiscard]] virtual bool start_gathering() = 0;
   // Ends all saves so far at once, however the disk is doing, and silences their callbacks.
   // Each page is left as it was, or as it was to be.
@@ -67,9 +67,6 @@ class DiskSlab {
 
   // Makes a lasting slab an ordinary one, which no later process will find.
   virtual void erase() = 0;
-
-  // For other threads to read it by, in no order with the above. Only a real disk has one.
-  virtual std::optional<FilePlace> place() const { return std::nullopt; }
 };
 
 // A lasting slab that an earlier process has left. Its contents may be old or damaged.

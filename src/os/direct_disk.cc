@@ -168,10 +168,6 @@ class DirectDisk::Slab final : public DiskSlab {
     }
   }
 
-  std::optional<FilePlace> place() const override {
-    return FilePlace{file_.descriptor(), header_.position};
-  }
-
  private:
   using Work = std::function<Status()>;
   using Flag = std::shared_ptr<std::atomic<bool>>;

@@ -1,2 +1,2 @@
 find_library(ISAL isal REQUIRED)
-spillway_library(volume spillway_protocol spillway_os ${ISAL})
+spillway_library(volume spillway_protocol ${ISAL})

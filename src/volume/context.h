@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -85,8 +84,8 @@ class Context {
   bool keeps_disk_slabs = false;    // The volume is being destroyed, and may be revived.
   unsigned stalled_disk_slabs = 0;  // While there are any, the disk is given nothing new.
   Hurry hurry;
-  std::atomic<uint64_t> pages_demanded = 0;  // Since the mover last looked.
-  bool closed = false;  // The callers' buffers and completions may no longer be touched.
+  uint64_t pages_demanded = 0;  // Since the mover last looked.
+  bool closed = false;          // The callers' buffers and completions may no longer be touched.
 
  private:
   static constexpr size_t kMaxSpareBuffers = 16;

@@ -29,9 +29,6 @@ class DiskMember final : public Member {
   SlabId slab() const override { return id_.get(); }
   uint64_t size() const override { return context_.options.slab_size; }
   DonorLink* link() const override { return nullptr; }
-  std::optional<FilePlace> place_on_disk() const override {
-    return disk_ ? disk_->place() : std::nullopt;
-  }
 
  private:
   void note_request();

@@ -7,7 +7,6 @@
 
 #include "base/bits.h"
 #include "volume/donor_link.h"
-#include "volume/slow_copies.h"
 
 namespace spillway {
 namespace {
@@ -29,20 +28,6 @@ auto appeal_of(const Stripe& stripe) {
   return std::tuple(stripe.grade(), !stripe.slow, roomy, roomy ? -free : free);
 }
 
-// A reader cannot give up on the disk, so it is sent there only if nothing else could answer.
-std::optional<Directory::ReadRoute> read_route_to_disk(const Stripe& stripe, uint32_t column) {
-  const MemberMask left = stripe.members_left();
-  if (!std::has_single_bit(left) || (left & stripe.holders_of(column)) == 0) {
-    return std::nullopt;
-  }
-  const Member& member = stripe.member(std::countr_zero(left));
-  const std::optional<FilePlace> place = member.place_on_disk();
-  if (!place || member.damaged) {
-    return std::nullopt;
-  }
-  return Directory::ReadRoute{*place, member.slab()};
-}
-
 StripeDescription::Slab description_of(const Member& member) {
   const DonorLink* link = member.link();
   return {link != nullptr ? std::optional(link->address()) : std::nullopt, member.slab(),
@@ -56,7 +41,7 @@ Layout::Layout(Context& context)
       page_size_(context.options.page_size),
       rows_(context.options.slab_size / page_size_),
       stripe_capacity_(rows_ * context.options.protection.data),
-      directory_(rows_, page_size_) {}
+      pages_(rows_) {}
 
 Layout::Location Layout::find(Place place) const {
   const auto number = static_cast<uint32_t>(place);
@@ -71,13 +56,11 @@ Place Layout::place_of(const Stripe& stripe, Cell cell) const {
 // The new cell is live before the old one is not, so a kill leaves one of them or both.
 void Layout::commit(PageNumber page, const Seal& seal, Stripe& stripe, Cell cell) {
   stripe.fill(cell, {page, seal});
-  vacate(directory_.set(page, place_of(stripe, cell)));
+  vacate(pages_.set(page, place_of(stripe, cell)));
 }
 
 void Layout::discard(PageNumber page) {
-  if (pages().find(page)) {  // Most pages of a large trim hold nothing, and need no lock.
-    vacate(directory_.erase(page));
-  }
+  vacate(pages_.erase(page));
 }
 
 void Layout::vacate(std::optional<Place> place) {
@@ -87,29 +70,6 @@ void Layout::vacate(std::optional<Place> place) {
   const auto [stripe, cell] = find(*place);
   stripe.vacate(cell);
   recount(stripe);
-}
-
-void Layout::publish(const Stripe& stripe) {
-  const MemberMask answering = stripe.members_where([](const Member& member) {
-    return member.link() != nullptr && member.reach() == Reach::kGood && !member.damaged &&
-           member.standing != Standing::kGone;
-  });
-  const MemberMask good = answering & ~slow_copies(stripe, answering);
-  for (uint32_t column = 0; column < stripe.shape().data; ++column) {
-    std::optional<Directory::ReadRoutes> read_routes;
-    if (const MemberMask holders = good & stripe.holders_of(column)) {
-      const auto best = stripe.best_to_read(holders);
-      const MemberMask others = holders & ~(MemberMask{1} << best);
-      const auto to = [&](auto index) {
-        return Directory::ReadRoute{stripe.member(index).link()->address(),
-                                    stripe.member(index).slab()};
-      };
-      read_routes = {to(best), to(others != 0 ? stripe.best_to_read(others) : best)};
-    } else if (const auto route = read_route_to_disk(stripe, column)) {
-      read_routes = {*route, *route};
-    }
-    directory_.set_read_routes(place_of(stripe, {column, 0}), read_routes);
-  }
 }
 
 uint64_t Layout::room(Grade floor) const {
@@ -310,14 +270,13 @@ bool Layout::replace_members(Stripe& stripe, Newcomers& newcomers) {
     return false;
   }
   stripe.swap_members(newcomers, *record);
-  publish_cells(stripe);  // Before the old record goes.
-  publish(stripe);
+  index_cells(stripe);  // Before the old record goes.
   return true;
 }
 
-void Layout::publish_cells(const Stripe& stripe) {
+void Layout::index_cells(const Stripe& stripe) {
   for (uint32_t column = 0; column < stripe.shape().data; ++column) {
-    directory_.set_column(place_of(stripe, {column, 0}), stripe.cells_of(column));
+    pages_.set_column(place_of(stripe, {column, 0}), stripe.cells_of(column));
   }
 }
 
@@ -341,7 +300,7 @@ void Layout::restore_pages() {
     });
   };
   // A page that is in two cells was being committed, and not yet acknowledged. Either will do.
-  for (const Place twin : directory_.set_all(live_cells)) {
+  for (const Place twin : pages_.set_all(live_cells)) {
     vacate(twin);
   }
 }
@@ -350,13 +309,12 @@ Stripe& Layout::insert(StripeRecord record, Stripe::Members members) {
   const uint32_t index = record.description().index;
   stripes_.resize(std::max<size_t>(stripes_.size(), index + 1));
   stripes_[index] = std::make_unique<Stripe>(std::move(record), std::move(members));
-  publish_cells(*stripes_[index]);
+  index_cells(*stripes_[index]);
   note_disks(*stripes_[index]);
   recount(*stripes_[index]);
   if (current_ != nullptr && current_->slow) {
     current_ = nullptr;
   }
-  publish(*stripes_[index]);
   newest_ = stripes_[index].get();
   ++stripes_ever_added_;
   context_.wake();
@@ -375,7 +333,6 @@ void Layout::review() {
         (context_.racks.suffice() && stripe.depends_on_one_rack()) || stripe.depends_on_one_zone();
     note_disks(stripe);
     recount(stripe);
-    publish(stripe);
     const auto is_unfit = [](const Member& member) {
       return member.standing != Standing::kLent || member.is_impaired();
     };

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "volume/context.h"
-#include "volume/directory.h"
+#include "volume/page_table.h"
 #include "volume/stripe.h"
 
 namespace spillway {
@@ -21,8 +21,7 @@ class Layout {
 
   explicit Layout(Context& context);
 
-  const Directory& directory() const { return directory_; }
-  const PageTable& pages() const { return directory_.pages(); }
+  const PageTable& pages() const { return pages_; }
   Location find(Place place) const;
   // Null if that index is not in use now. It must have been once.
   Stripe* stripe_at(uint32_t index) const { return stripes_[index].get(); }
@@ -120,10 +119,8 @@ class Layout {
  private:
   Place place_of(const Stripe& stripe, Cell cell) const;
   Stripe& insert(StripeRecord record, Stripe::Members members);
-  void publish_cells(const Stripe& stripe);
+  void index_cells(const Stripe& stripe);
   void vacate(std::optional<Place> place);
-  // Tells the directory which members to read.
-  void publish(const Stripe& stripe);
   // Keeps room_ right. Call it whenever a stripe may have changed.
   void recount(Stripe& stripe);
   void set_offer(Stripe& stripe, uint32_t pages);
@@ -140,7 +137,7 @@ class Layout {
   uint32_t rows_;
   uint32_t stripe_capacity_;  // Of the widest: the stride of places.
 
-  Directory directory_;
+  PageTable pages_;
   std::vector<std::unique_ptr<Stripe>> stripes_;
   std::vector<uint32_t> unused_indexes_;
   std::array<uint64_t, kGrades> room_{};

@@ -54,7 +54,6 @@ class Member {
   virtual uint64_t size() const = 0;
   // Null for local disk.
   virtual DonorLink* link() const = 0;
-  virtual std::optional<FilePlace> place_on_disk() const { return std::nullopt; }
 
   // Whether its donor's last word was that it does not have it, and there is no newer to wait for.
   bool is_lost() const {

@@ -21,7 +21,7 @@ constexpr size_t kMovesKeptForRescues = 4;
 constexpr size_t kMovesLeftToStalledDisks = 4;
 
 // Compaction starts when holes are this large a part of the live pages, beyond the open stripes.
-// A pager soon refills its holes, so those that it can are left alone for a while.
+// A busy volume soon refills its holes, so those that it can are left alone for a while.
 constexpr double kTolerableWaste = 0.28;
 constexpr uint64_t kOpenStripes = 2;
 constexpr Duration kRefillTime = 3s;
@@ -266,7 +266,7 @@ void Mover::work(Instant now) {
   if (job.has_deadline()) {
     look_beyond_slow_disks();
   }
-  pace_.note_demands(now, context_.pages_demanded.exchange(0));
+  pace_.note_demands(now, std::exchange(context_.pages_demanded, 0));
   const bool paced = job.reason != Reason::kRescue && job.reason != Reason::kCompaction &&
                      job.reason != Reason::kRecoding;
   const uint64_t rate = paced_rate(now);

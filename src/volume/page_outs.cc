@@ -32,31 +32,23 @@ constexpr int kTimesSlowerThanOthers = 8;
 }  // namespace
 
 bool PageOuts::submit(std::span<const PageNumber> pages, const std::byte* data, Completion& done) {
-  Batch* const batch = admit(pages.size(), done);
-  if (batch == nullptr) {
-    return false;
-  }
-  for (size_t i = 0; i < pages.size(); ++i) {
-    seal_into(*batch, pages[i], data + i * context_.options.page_size, 0);
-  }
-  return true;
-}
-
-// The batch to which a caller must now add `count` pages. Null if the queue is full.
-PageOuts::Batch* PageOuts::admit(size_t count, Completion& done) {
+  const size_t count = pages.size();
   CHECK(count <= kMaxBatchPages);
   if (open_ == nullptr || open_->count + count > kMaxBatchPages ||
       open_->submissions.size() == kMaxBatchPages) {
     if (caller_batches_ == kMaxCallerBatches) {
-      return nullptr;
+      return false;
     }
     open_ = &batches_.emplace_back(Batch{false, kAnyGrade, take_spare()});
     ++caller_batches_;
   }
   open_->submissions.push_back({&done, low_bits(open_->count + count) & ~low_bits(open_->count)});
+  for (size_t i = 0; i < count; ++i) {
+    seal_into(*open_, pages[i], data + i * context_.options.page_size, 0);
+  }
   pages_submitted_ += count;
   context_.wake();
-  return open_;
+  return true;
 }
 
 void PageOuts::submit_move(std::span<const Version> pages, Grade floor, Precedence precedence,
@@ -96,13 +88,10 @@ SealedPages PageOuts::take_spare() {
 }
 
 void PageOuts::seal_into(Batch& batch, PageNumber page, const std::byte* data, uint64_t replaces) {
-  batch.add({page, batch.sealed.seal(batch.count, sealer_, page, data), replaces});
-}
-
-void PageOuts::Batch::add(const Page& page) {
-  unsaved |= bit(count);
-  unsent |= bit(count);
-  pages[count++] = page;
+  const size_t index = batch.count++;
+  batch.pages[index] = {page, batch.sealed.seal(index, sealer_, page, data), replaces};
+  batch.unsaved |= bit(index);
+  batch.unsent |= bit(index);
 }
 
 void PageOuts::collect() {

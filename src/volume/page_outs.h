@@ -25,7 +25,6 @@ class PageOuts {
 
   [[nodiscard]] bool submit(std::span<const PageNumber> pages, const std::byte* data,
                             Completion& done);
-  std::unique_ptr<PageWriter> new_writer();
 
   struct Version {
     PageNumber page;
@@ -55,8 +54,6 @@ class PageOuts {
   uint64_t pages_submitted() const { return pages_submitted_; }
 
  private:
-  class Writer;
-
   struct Page {
     PageNumber number;
     Seal seal;
@@ -85,8 +82,6 @@ class PageOuts {
     Instant wait_until{};                    // For a move: how long it may wait for room.
     Instant hopeful_until{};                 // And for a late write, if it has nowhere else to go.
     Instant quick_room_by = Instant::max();  // After this it settles for slow disks.
-
-    void add(const Page& page);
   };
 
   // Some pages of a batch on their way to rows of one stripe.
@@ -109,7 +104,6 @@ class PageOuts {
     }
   };
 
-  Batch* admit(size_t count, Completion& done);
   SealedPages take_spare();
   void seal_into(Batch& batch, PageNumber page, const std::byte* data, uint64_t replaces);
   Stripe* pick_for(const Batch& batch);

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <memory>
 #include <span>
 
 #include "base/clock.h"
@@ -32,43 +30,6 @@ class Completion {
 
 // Whether anybody is waiting for a page-in. Both ends poll for a demand; read-ahead may sleep.
 enum class Urgency : uint8_t { kDemand, kReadAhead };
-
-// Where a page lay when asked, and what its seal must say. Plain data, safe to pass to any thread.
-// The place is only a hint: if the page has moved since, the seal fails and nothing else happens.
-struct Ticket {
-  alignas(8) std::array<std::byte, 72> opaque;
-};
-
-// Work that need not delay a request, and costs nothing while that is on the wire.
-using Meanwhile = std::function<void()>;
-
-// Fetches pages on a thread other than the store's, over connections of its own and without locks.
-// It is a short cut with no duties: whatever it fails to fetch, the caller asks of the store.
-// One thread at a time may use it. It must not outlive its store.
-class PageReader {
- public:
-  virtual ~PageReader() = default;
-
-  // Fetches up to kMaxBatchPages pages into `data`, one after another, and blocks until they are
-  // there or `patience` has run out. Returns the pages that it did NOT get. `meanwhile`, if there
-  // is one, runs as soon as the requests have been sent. A read of the local disk is waited for
-  // however long it takes, and wants `data` aligned to a page.
-  virtual PageMask fetch(std::span<const Ticket> tickets, std::byte* data, Urgency urgency,
-                         Duration patience, const Meanwhile& meanwhile) = 0;
-};
-
-// A page-out in two halves, so that the costly one can be done on another thread without a lock.
-// One thread at a time may use it. It must not outlive its store.
-class PageWriter {
- public:
-  virtual ~PageWriter() = default;
-
-  // Seals a copy of the pages. It may overlap with anything that the store does.
-  virtual void prepare(std::span<const PageNumber> pages, const std::byte* data) = 0;
-  // PageStore::page_out() of what was prepared, under the same rules. After false, it may be
-  // retried.
-  [[nodiscard]] virtual bool submit(Completion& done) = 0;
-};
 
 // What the front ends see of a volume: numbered 4 KiB pages, moved in batches of at most
 // kMaxBatchPages distinct pages. Nothing here blocks, and nothing allocates for each page.
@@ -114,16 +75,6 @@ class PageStore {
 
   // For the statistics: a program had to wait this long for a page-in. Thread-safe.
   virtual void note_wait(Duration /*wait*/) {}
-
-  // Whether each page is on a responsive donor or on the local disk just now. Thread-safe.
-  virtual bool can_read(std::span<const PageNumber> /*pages*/) const { return false; }
-
-  // Fills in each page's ticket for a PageReader. False if one is neither on a responsive donor nor
-  // only on the local disk. Thread-safe, as are the two below.
-  virtual bool locate(std::span<const PageNumber> pages, Urgency urgency,
-                      Ticket* tickets) const = 0;
-  virtual std::unique_ptr<PageReader> new_reader() = 0;
-  virtual std::unique_ptr<PageWriter> new_writer() = 0;
 };
 
 }  // namespace spillway

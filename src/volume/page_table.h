@@ -55,9 +55,6 @@ class PageTable {
     columns_[column_of(place)] = cells;
   }
 
-  size_t column_of(Place place) const { return static_cast<uint32_t>(place) / rows_; }
-  uint32_t row_of(Place place) const { return static_cast<uint32_t>(place) % rows_; }
-
   void for_each_page(const std::function<void(PageNumber)>& visit) const {
     index_.for_each_page(visit);
   }
@@ -66,6 +63,9 @@ class PageTable {
   uint64_t memory_bytes() const { return index_.memory_bytes(); }
 
  private:
+  size_t column_of(Place place) const { return static_cast<uint32_t>(place) / rows_; }
+  uint32_t row_of(Place place) const { return static_cast<uint32_t>(place) % rows_; }
+
   const uint32_t rows_;
   PageIndex index_;
   std::vector<const CellRecord*> columns_;

@@ -28,7 +28,7 @@ struct [[gnu::packed]] Seal {
 // changes long before it has sealed the 2^48 blocks that RFC 7253 allows.
 class Sealer {
  public:
-  // Siblings take write numbers in blocks, so that they seldom touch the same cache line.
+  // Write numbers are taken in blocks, so that the volume's state seldom has to record them.
   static constexpr uint64_t kWritesPerBlock = 1024;
   // 2^44 blocks of AES, or a day at 3 GB/s.
   static constexpr uint64_t kWritesPerGeneration = bit(36);
@@ -41,9 +41,6 @@ class Sealer {
         page_size_(page_size),
         blocks_taken_(blocks_taken),
         records_(std::move(records)) {}
-
-  // Another sealer, for another thread, that never uses the same write number. Thread-safe.
-  Sealer sibling() const { return {key_, page_size_, blocks_taken_, records_}; }
 
   Seal seal(PageNumber page, const std::byte* plain, std::byte* sealed);
   // The two may be the same. On failure `plain` holds garbage.

@@ -35,15 +35,6 @@ class SealedPages {
     return seal;
   }
 
-  // Puts the first `count` pages of `other` at `index`. What `other` then holds is of no use.
-  void take(size_t index, SealedPages& other, size_t count) {
-    if (index == 0) {
-      std::swap(buffer_, other.buffer_);
-    } else {
-      std::copy_n(other.at(0), count * page_size_, at(index));
-    }
-  }
-
  private:
   const size_t page_size_;
   Buffer buffer_;

@@ -1,6 +1,5 @@
 #include "volume/volume.h"
 
-#include "volume/direct_reader.h"
 #include "volume/mover.h"
 #include "volume/recalls.h"
 #include "volume/release_message.h"
@@ -57,8 +56,6 @@ class StripedVolume final : public Volume {
  public:
   StripedVolume(const Environment& env, VolumeOptions options, VolumeState state)
       : context_(env, std::move(options), std::move(state), [this] { step(); }),
-        keys_(context_.credential, context_.state.constants().seal_key,
-              context_.options.secrets.front()),
         parts_(std::in_place, context_) {}
   ~StripedVolume() override { context_.keeps_disk_slabs = context_.env.state != nullptr; }
 
@@ -103,22 +100,6 @@ class StripedVolume final : public Volume {
     return parts_ && parts_->page_outs.is_blocked() && parts_->placer.is_stuck();
   }
 
-  bool can_read(std::span<const PageNumber> pages) const override {
-    return parts_->layout.directory().can_read(pages);
-  }
-
-  bool locate(std::span<const PageNumber> pages, Urgency urgency, Ticket* tickets) const override {
-    context_.pages_demanded.fetch_add(pages.size(), std::memory_order_relaxed);
-    return parts_->layout.directory().locate(pages, urgency, tickets);
-  }
-
-  std::unique_ptr<PageWriter> new_writer() override { return parts_->page_outs.new_writer(); }
-
-  std::unique_ptr<PageReader> new_reader() override {
-    CHECK(context_.options.page_size == kPageSize);
-    return new_direct_reader(keys_, context_.env.link_model);
-  }
-
   void set_candidates(Candidates candidates) override {
     CHECK(candidates != nullptr);
     context_.options.candidates = std::move(candidates);
@@ -130,7 +111,6 @@ class StripedVolume final : public Volume {
 
   void set_secrets(ClusterSecrets secrets) override {
     CHECK(!secrets.empty());
-    keys_.set_secret(secrets.front());
     context_.options.secrets = std::move(secrets);
   }
 
@@ -207,9 +187,6 @@ class StripedVolume final : public Volume {
   VolumeStats stats_confirmed_since(Instant time) const {
     VolumeStats stats = context_.totals;
     stats.waits = waits_.read();
-    stats.pages_in += keys_.pages_fetched;
-    stats.sent_bytes += keys_.sent_bytes;
-    stats.received_bytes += keys_.received_bytes;
     if (parts_) {
       parts_->layout.add_to(stats, time);
       parts_->page_outs.add_to(stats, time);
@@ -333,8 +310,7 @@ class StripedVolume final : public Volume {
                     std::min(burst / 2, kMostStripesAhead * parts.layout.stripe_capacity()));
   }
 
-  mutable Context context_;  // locate() notes that there is demand.
-  ReaderKeys keys_;
+  Context context_;
   WaitCounter waits_;
   std::optional<Parts> parts_;  // None once closed.
   Instant next_housekeeping_{};

@@ -41,9 +41,6 @@ class Store final : public PageStore {
       visit(page);
     }
   }
-  bool locate(std::span<const PageNumber>, Urgency, Ticket*) const override { return false; }
-  std::unique_ptr<PageReader> new_reader() override { return nullptr; }
-  std::unique_ptr<PageWriter> new_writer() override { return nullptr; }
 
   bool complete_one(size_t which, bool lose = false) {
     if (batches_.empty()) {

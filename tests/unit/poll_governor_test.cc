@@ -4,8 +4,6 @@
 
 #include <vector>
 
-#include "volume/demand_overlap.h"
-
 namespace spillway {
 namespace {
 
@@ -38,24 +36,6 @@ TEST(PollGovernorTest, SleepsBetweenRequestsThatAreNotWorthWaitingFor) {
 TEST(PollGovernorTest, PollsLessForOneThreadOfMany) {
   EXPECT_EQ(poll_after({400us}, Waiter::kOneOfMany), 0us);
   EXPECT_GT(poll_after({200us}, Waiter::kOneOfMany), 200us);
-}
-
-TEST(DemandOverlapTest, TellsSeveralThreadsFromOneAndForgetsThem) {
-  DemandOverlap demands;
-  const auto read_alone = [&] {
-    const bool threaded = demands.begin();
-    demands.end();
-    return threaded;
-  };
-  EXPECT_FALSE(read_alone());
-  EXPECT_FALSE(demands.begin());
-  EXPECT_TRUE(read_alone());
-  demands.end();
-  EXPECT_TRUE(read_alone());
-  for (int i = 0; i < 50; ++i) {
-    read_alone();
-  }
-  EXPECT_FALSE(read_alone());
 }
 
 TEST(PollGovernorTest, WaitsOnlyForTheRestOfABurst) {

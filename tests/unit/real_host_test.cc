@@ -1,14 +1,12 @@
-// The parts that a simulation cannot reach: real sockets, disk and memory, and the direct reader.
+// The parts that a simulation cannot reach: real sockets, disk and memory.
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <future>
 #include <random>
 #include <thread>
 
-#include "base/bits.h"
 #include "donor/donor.h"
 #include "os/shaped_links.h"
 #include "os/system_environment.h"
@@ -36,7 +34,7 @@ struct RealHost {
   std::unique_ptr<SystemEnvironment> system;
 };
 
-// A donor on a thread of its own, which can be frozen.
+// A donor on a thread of its own.
 class DonorThread {
  public:
   explicit DonorThread(const std::string& name)
@@ -45,198 +43,51 @@ class DonorThread {
                                                            .secrets = {"secret"},
                                                            .slab_size = kSlabSize,
                                                            .offer = 64 * kMiB})),
-        address_(donor_->address()) {
-    thaw();
-  }
-  ~DonorThread() { freeze(); }
+        address_(donor_->address()),
+        thread_([this](const std::stop_token& stop) {
+          const std::stop_callback wake(stop, [this] { host_.loop->wake(); });
+          while (!stop.stop_requested()) {
+            host_.loop->turn(1s);
+          }
+        }) {}
 
   const Address& address() const { return address_; }
-
-  void freeze() {
-    if (thread_.joinable()) {
-      running_ = false;
-      host_.loop->wake();
-      thread_.join();
-    }
-  }
-  void thaw() {
-    running_ = true;
-    thread_ = std::thread([this] {
-      while (running_) {
-        host_.loop->turn(1s);
-      }
-    });
-  }
-  std::future<ReclaimReport> reclaim_all() {
-    const auto report = std::make_shared<std::promise<ReclaimReport>>();
-    host_.loop->post([this, report] {
-      donor_->reclaim(UINT64_MAX, [report](const ReclaimReport& done) { report->set_value(done); });
-    });
-    return report->get_future();
-  }
 
  private:
   RealHost host_;
   std::unique_ptr<Donor> donor_;
   Address address_;
-  std::atomic<bool> running_ = false;
-  std::thread thread_;
+  std::jthread thread_;
 };
 
-class DirectReader : public testing::Test, protected Completion {
- protected:
-  static constexpr Duration kDelay = 2ms;
+struct Transfer final : Completion {
+  void complete(PageMask /*lost*/) override { is_done = true; }
 
-  void SetUp() override { start_with({{donors_[0]->address()}, {donors_[1]->address()}}); }
-
-  void start_with(std::vector<Candidate> donors) {
-    const auto candidates = std::make_shared<std::vector<Candidate>>(std::move(donors));
-    volume_ =
-        *Volume::create(host_.system->environment(),
-                        {.secrets = {"secret"}, .candidates = candidates, .slab_size = kSlabSize});
-    reader_ = volume_->new_reader();
-    write();
-    for (size_t i = 0; i < kMaxBatchPages; ++i) {
-      ASSERT_TRUE(locate(i));
-    }
-  }
-
-  bool locate(uint32_t page) {
-    return volume_->locate({{PageNumber{page}}}, Urgency::kDemand,
-                           &tickets_[page % kMaxBatchPages]);
-  }
-
-  void write() {
-    std::array<PageNumber, kMaxBatchPages> pages;
-    std::ranges::generate(pages, [next = 0U]() mutable { return PageNumber{next++}; });
-    host_.system->environment().random.fill(written_);
-    done_ = false;
-    ASSERT_TRUE(volume_->page_out(pages, written_.data(), *this));
-    host_.run_until(done_);
-  }
-
-  PageMask fetch(Duration patience = kLongEnough) {
-    std::ranges::fill(fetched_, std::byte{0});
-    return reader_->fetch(tickets_, fetched_.data(), Urgency::kDemand, patience, {});
-  }
-
-  void complete(PageMask /*lost*/) override { done_ = true; }
-
-  std::array<std::unique_ptr<DonorThread>, 2> donors_{std::make_unique<DonorThread>("a"),
-                                                      std::make_unique<DonorThread>("b")};
-  RealHost host_{{.delay = kDelay}};
-  std::unique_ptr<Volume> volume_;
-  std::unique_ptr<PageReader> reader_;
-  std::array<Ticket, kMaxBatchPages> tickets_;
-  std::array<std::byte, kMaxBatchPages * kPageSize> written_;
-  alignas(kPageSize) std::array<std::byte, kMaxBatchPages * kPageSize> fetched_;
-  bool done_ = false;
+  bool is_done = false;
+  alignas(kPageSize) std::array<std::byte, kPageSize> data{};
 };
 
-TEST_F(DirectReader, FetchesNoSoonerThanTheDelayAllows) {
-  ASSERT_EQ(fetch(), 0);
+TEST(RealVolume, ReadsNoSoonerThanTheDelayAllows) {
+  constexpr Duration kDelay = 2ms;
+  constexpr std::array kPage{PageNumber{7}};
+  const DonorThread one("a");
+  const DonorThread other("b");
+  const RealHost host({.delay = kDelay});
+  const auto candidates = std::make_shared<std::vector<Candidate>>(
+      std::vector<Candidate>{{one.address()}, {other.address()}});
+  Transfer write;
+  Transfer read;
+  const auto volume =
+      *Volume::create(host.system->environment(),
+                      {.secrets = {"secret"}, .candidates = candidates, .slab_size = kSlabSize});
+  host.system->environment().random.fill(write.data);
+  ASSERT_TRUE(volume->page_out(kPage, write.data.data(), write));
+  host.run_until(write.is_done);
   const Instant start = monotonic_now();
-  EXPECT_EQ(fetch(), 0);
+  ASSERT_TRUE(volume->page_in(kPage, read.data.data(), Urgency::kDemand, read));
+  host.run_until(read.is_done);
   EXPECT_GE(monotonic_now() - start, kDelay);
-  EXPECT_EQ(fetched_, written_);
-}
-
-TEST_F(DirectReader, RejectsAPlaceThatHasBeenReused) {
-  for (size_t i = 0; i < 2 * kSlabSize / written_.size(); ++i) {
-    write();
-  }
-  EXPECT_EQ(fetch(), low_bits(kMaxBatchPages));
-}
-
-TEST_F(DirectReader, GivesUpOnAFrozenDonorOnceAndRecovers) {
-  ASSERT_EQ(fetch(), 0);
-  donors_[0]->freeze();
-  donors_[1]->freeze();
-  EXPECT_NE(fetch(5ms), 0);
-  const Instant start = monotonic_now();
-  EXPECT_NE(fetch(), 0);
-  EXPECT_LT(monotonic_now() - start, kLongEnough);
-
-  donors_[0]->thaw();
-  donors_[1]->thaw();
-  while (const PageMask missing = fetch()) {
-    ASSERT_LT(monotonic_now() - start, kLongEnough);
-    // The late replies must not land in the buffer of a later fetch.
-    for (const unsigned i : SetBits(missing)) {
-      const auto page = std::span(fetched_).subspan(i * kPageSize, kPageSize);
-      ASSERT_EQ(std::ranges::count(page, std::byte{0}), kPageSize);
-    }
-  }
-  EXPECT_EQ(fetched_, written_);
-}
-
-TEST_F(DirectReader, CountsOnlyWhatItFetched) {
-  ASSERT_EQ(fetch(), 0);
-  ASSERT_TRUE(locate(0));
-  donors_ = {};
-  ASSERT_NE(fetch(), 0);
-  EXPECT_EQ(volume_->stats().pages_in, kMaxBatchPages);
-}
-
-TEST_F(DirectReader, FailsAtOnceWhenTheDonorsAreGone) {
-  ASSERT_EQ(fetch(), 0);
-  donors_ = {};
-  const Instant start = monotonic_now();
-  EXPECT_NE(fetch(), 0);
-  EXPECT_NE(fetch(), 0);
-  EXPECT_LT(monotonic_now() - start, kLongEnough);
-}
-
-TEST_F(DirectReader, FindsWhatAWriterAddsMeanwhile) {
-  constexpr uint32_t kPages = 4 * kSlabSize / kPageSize;
-  constexpr uint32_t kHalfBatch = kMaxBatchPages / 2;
-  auto faulting = std::async(std::launch::async, [&] {
-    const Instant end = monotonic_now() + kLongEnough;
-    for (uint32_t page = 0; page < kPages && monotonic_now() < end;) {
-      if (locate(page) && ++page % kMaxBatchPages == 0 && (fetch() != 0 || fetched_ != written_)) {
-        return false;
-      }
-    }
-    return monotonic_now() < end;
-  });
-  // The second half of each batch joins the first.
-  const std::unique_ptr<PageWriter> writer = volume_->new_writer();
-  for (uint32_t next = kMaxBatchPages; next < kPages;) {
-    for (const size_t offset : {size_t{0}, kHalfBatch * kPageSize}) {
-      std::array<PageNumber, kHalfBatch> pages;
-      std::ranges::generate(pages, [&] { return PageNumber{next++}; });
-      writer->prepare(pages, written_.data() + offset);
-      ASSERT_TRUE(writer->submit(*this));
-    }
-    done_ = false;
-    host_.run_until(done_);
-  }
-  while (faulting.wait_for(0s) != std::future_status::ready) {
-    host_.loop->turn(1ms);
-  }
-  EXPECT_TRUE(faulting.get());
-}
-
-TEST_F(DirectReader, ReadsParkedSlabs) {
-  // The volume's loop is not turning, so to the donors it is paused.
-  for (const auto& donor : donors_) {
-    EXPECT_EQ(donor->reclaim_all().get().parked_bytes, kSlabSize);
-  }
-  EXPECT_EQ(fetch(), 0);
-  EXPECT_EQ(fetched_, written_);
-}
-
-class DirectReaderWithoutDonors : public DirectReader {
-  void SetUp() override { start_with({}); }
-};
-
-TEST_F(DirectReaderWithoutDonors, ReadsTheLocalDiskAndRejectsAPlaceThatHasBeenReused) {
-  EXPECT_EQ(fetch(), 0);
-  EXPECT_EQ(fetched_, written_);
-  for (size_t i = 0; i < 2 * kSlabSize / written_.size(); ++i) {
-    write();
-  }
-  EXPECT_EQ(fetch(), low_bits(kMaxBatchPages));
+  EXPECT_EQ(read.data, write.data);
 }
 
 TEST(HugePageMemory, ReturnsSlabsToTheSystemAndClearsThem) {

@@ -12,6 +12,8 @@ namespace {
 
 class Sealing : public testing::Test {
  protected:
+  Sealer new_sealer() { return {SealKey{std::byte{1}}, kPageSize, &blocks_taken_}; }
+
   using Page = std::array<std::byte, kPageSize>;
   static constexpr PageNumber kPage{7};
 
@@ -19,7 +21,7 @@ class Sealing : public testing::Test {
   Page sealed_{};
   Page result_{};
   CheckedNumber blocks_taken_;
-  Sealer sealer_{SealKey{std::byte{1}}, kPageSize, &blocks_taken_};
+  Sealer sealer_ = new_sealer();
   const Seal seal_ = sealer_.seal(kPage, plain_.data(), sealed_.data());
 };
 
@@ -28,11 +30,11 @@ TEST_F(Sealing, OpensInPlace) {
   EXPECT_EQ(sealed_, plain_);
 }
 
-TEST_F(Sealing, SiblingsNeverShareAWriteNumber) {
-  Sealer sibling = sealer_.sibling();
+TEST_F(Sealing, SealersThatCountTogetherNeverShareAWriteNumber) {
+  Sealer other = new_sealer();
   std::set<uint64_t> used = {0, uint64_t{seal_.write_number}};
   for (int i = 0; i < 10'000; ++i) {
-    const Seal seal = (i % 3 == 0 ? sealer_ : sibling).seal(kPage, plain_.data(), sealed_.data());
+    const Seal seal = (i % 3 == 0 ? sealer_ : other).seal(kPage, plain_.data(), sealed_.data());
     ASSERT_TRUE(used.insert(uint64_t{seal.write_number}).second);
     ASSERT_TRUE(sealer_.unseal(kPage, seal, sealed_.data(), result_.data()));
   }
@@ -42,7 +44,7 @@ TEST_F(Sealing, EachGenerationHasItsOwnKeyAndOldOnesStayReadable) {
   for (uint64_t generation = 1; generation < 40; ++generation) {
     blocks_taken_.set(generation * Sealer::kWritesPerGeneration / Sealer::kWritesPerBlock);
     Page sealed{};
-    const Seal seal = sealer_.sibling().seal(kPage, plain_.data(), sealed.data());
+    const Seal seal = new_sealer().seal(kPage, plain_.data(), sealed.data());
     ASSERT_TRUE(sealer_.unseal(kPage, seal, sealed.data(), result_.data()));
     ASSERT_TRUE(sealer_.unseal(kPage, seal_, sealed_.data(), result_.data()));
 

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "support/checked_volume.h"
-#include "volume/directory.h"
 
 namespace spillway {
 namespace {
@@ -52,19 +51,6 @@ TEST_P(OneSlowDisk, HoldsUpNoRepair) {
   cluster.world().run_for(2s);
   EXPECT_EQ(volume.stats().degraded_bytes, 0);
   EXPECT_TRUE(volume.read_all());
-}
-
-TEST_P(OneSlowDisk, IsNotWhereReadersOnOtherThreadsAreSent) {
-  read_for(1s);
-  cluster.world().run_for(5s);  // It has answered all, and so no longer counts as late.
-  for (const PageNumber page : CheckedVolume::range(0, kPages)) {
-    for (const Urgency urgency : {Urgency::kDemand, Urgency::kReadAhead}) {
-      if (Ticket ticket{}; volume.volume().locate({&page, 1}, urgency, &ticket)) {
-        ASSERT_NE(std::get<Address>(Whereabouts::from(ticket).source),
-                  cluster.donor(slow).address());
-      }
-    }
-  }
 }
 
 TEST_P(OneSlowDisk, IsStillReadWhenAnotherHolderIsLost) {

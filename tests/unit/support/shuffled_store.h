@@ -51,12 +51,6 @@ class ShuffledStore final : public PageStore {
       visit(page);
     }
   }
-  bool locate(std::span<const PageNumber> /*pages*/, Urgency /*urgency*/,
-              Ticket* /*tickets*/) const override {
-    return false;
-  }
-  std::unique_ptr<PageReader> new_reader() override { return nullptr; }
-  std::unique_ptr<PageWriter> new_writer() override { return nullptr; }
 
   bool complete_one() {
     if (batches_.empty()) {
