@@ -2,6 +2,7 @@
 
 #include "control/call_each.h"
 #include "protocol/call.h"
+#include "protocol/version_5.h"
 
 namespace spillway {
 namespace {
@@ -15,7 +16,6 @@ class Inquirer final : private Call::Caller {
       : clock_(env.clock),
         inquiry_(inquiry),
         host_(host),
-        flag_(inquiry.to_forget.empty() ? kFlagListHost : kFlagForget),
         deadline_(clock_.now() + kInquiryPatience),
         call_(env.network.connect(inquiry.donor), secret,
               {.token = env.random.draw<Token>(),
@@ -29,8 +29,9 @@ class Inquirer final : private Call::Caller {
 
  private:
   void ask_about(VolumeId volume) {
-    call_.channel().send({.kind = Kind::kFarewell, .flags = flag_},
-                         bytes_of(Name::of_volume("", host_, volume)));
+    call_.send(inquiry_.to_forget.empty() ? Header{.kind = Kind::kListVolumes}
+                                          : Header{.kind = Kind::kFarewell, .flags = kFlagForget},
+               bytes_of(Name::of_volume("", host_, volume)));
     ++replies_due_;
   }
 
@@ -38,16 +39,13 @@ class Inquirer final : private Call::Caller {
     inquiry_.donor_name = std::move(donor.host);
     inquiry_.donor_key = call_.donor_key();
     for (const VolumeId volume :
-         flag_ == kFlagListHost ? inquiry_.to_look_for : inquiry_.to_forget) {
+         inquiry_.to_forget.empty() ? inquiry_.to_look_for : inquiry_.to_forget) {
       ask_about(volume);
     }
     return {};
   }
 
-  Status on_reply(const Header& reply, Bytes body) override {
-    if ((reply.flags & flag_) == 0) {
-      return failure("its agent is too old to forget a host");
-    }
+  Status on_reply(const Header& /*reply*/, Bytes body) override {
     std::vector<VolumeReport> volumes;
     if (replies_due_ == 0 || !decode_list(body, volumes)) {
       return failure("it sent a malformed reply");
@@ -78,7 +76,6 @@ class Inquirer final : private Call::Caller {
   Clock& clock_;
   HostInquiry& inquiry_;
   const std::string& host_;
-  uint16_t flag_;
   Instant deadline_;
   size_t replies_due_ = 0;
   bool ended_ = false;

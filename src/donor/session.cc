@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "donor/forgetting.h"
+#include "protocol/version_5.h"
 
 namespace spillway {
 namespace {
@@ -130,6 +131,7 @@ Status Session::admit(const Hello& hello) {
   }
   tenant_ = &tenant;
   secret_ = admission.secret;
+  version_ = claim.version();
   is_witness_ = claim.role == Role::kWitness;
   ++tenant.sessions;
   channel_.secure(admission.keys);
@@ -178,23 +180,23 @@ std::span<const iovec> Session::payload_space() {
 }
 
 Status Session::on_frame(const Header& header, Bytes body) {
+  return serve(version_ == 5 ? from_version_5(header) : header, body);
+}
+
+Status Session::serve(const Header& request, Bytes body) {
   if (is_owner()) {
     tenant_->hear_owner();
   }
-  if (header.kind == Kind::kRead) {
-    return read(header, body);
+  if (request.kind == Kind::kRead) {
+    return read(request, body);
   }
-  if (is_witness_ && header.kind == Kind::kFarewell) {
-    if ((header.flags & (kFlagListHost | kFlagForget)) != 0) {
-      return serve_operator(header, body);
-    }
-    hear_witness(header);
-    return {};
+  if (is_witness_) {
+    return serve_witness(request, body);
   }
   if (!is_owner()) {
     return failure("a reader sent a request that only an owner may");
   }
-  return serve_owner(header, body);
+  return serve_owner(request, body);
 }
 
 Status Session::serve_owner(const Header& request, Bytes body) {
@@ -220,11 +222,10 @@ Status Session::serve_owner(const Header& request, Bytes body) {
         ledger_.release(*slab);
       }
       break;
+    case Kind::kUnpark:
+      unpark(request, slab);
+      return {};
     case Kind::kKeep:
-      if ((request.flags & kFlagUnpark) != 0) {
-        unpark(request, slab);
-        return {};
-      }
       if (slab != nullptr) {
         slab->kept = slab->standing == Standing::kRecalled;
         slab->spare = slab->kept && (request.flags & kFlagSpare) != 0;
@@ -238,6 +239,18 @@ Status Session::serve_owner(const Header& request, Bytes body) {
       return failure("it sent a request of unknown kind {}", static_cast<int>(request.kind));
   }
   reply(request, outcome);
+  return {};
+}
+
+Status Session::serve_witness(const Header& request, Bytes body) {
+  const bool is_forget = request.kind == Kind::kFarewell && (request.flags & kFlagForget) != 0;
+  if (request.kind == Kind::kListVolumes || is_forget) {
+    return serve_operator(request, body);
+  }
+  if (request.kind != Kind::kFarewell) {
+    return failure("a witness sent a request that only an owner may");
+  }
+  hear_witness(request);
   return {};
 }
 

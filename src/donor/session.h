@@ -64,7 +64,9 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   bool is_owner() const { return tenant_ != nullptr && tenant_->owner == this; }
   Status admit(const Hello& hello);
   void welcome();
+  Status serve(const Header& request, Bytes body);
   Status serve_owner(const Header& request, Bytes body);
+  Status serve_witness(const Header& request, Bytes body);
   void hear_witness(const Header& request);
   Status serve_operator(const Header& request, Bytes body);
   void answer_farewell(const Header& request, bool ask_again);
@@ -93,6 +95,7 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   std::unique_ptr<Hello> waiting_hello_;
   Tenant* tenant_ = nullptr;
   std::string secret_;
+  uint32_t version_ = 0;
   bool is_witness_ = false;
 
   std::vector<Extent> extents_;  // Of the request at hand.

@@ -1,5 +1,7 @@
 #include "protocol/call.h"
 
+#include "protocol/version_5.h"
+
 namespace spillway {
 namespace {
 
@@ -20,22 +22,19 @@ Call::Call(std::unique_ptr<Stream> stream, std::string secret, const Claim& clai
                 .max_body_size = kMaxWelcomeSize,
                 .inbox_may_grow = true}) {}
 
+size_t Call::send(Header request, Bytes body, std::span<const iovec> payload, Handover handover) {
+  return channel_.send(version() == 5 ? to_version_5(request) : request, body, payload, handover);
+}
+
 Status Call::on_greeting(Bytes greeting) {
   // The challenge of another version may be shorter, and must not be waited for.
   if (const auto preamble = decode<Preamble>(greeting)) {
-    if (is_release_to_version_4(*preamble, claim_)) {
-      channel_.extend_greeting(sizeof(Version4Challenge));
-      return {};
-    }
     TRY(check_preamble(*preamble));
     channel_.extend_greeting(sizeof(Challenge));
     return {};
   }
-  if (const auto old = decode<Version4Challenge>(greeting)) {
-    send_hello(answer_version_4(*old, secret_, claim_, random_));
-    return {};
-  }
   Challenge challenge = decode<Challenge>(greeting.first(sizeof(Challenge))).value();
+  claim_.set_version(choose_version(challenge));
   if (suite_ == Suite::kApproved) {
     challenge =
         bind_challenges(challenge, decode<Challenge>(greeting.last(sizeof(Challenge))).value());
@@ -47,14 +46,10 @@ Status Call::on_greeting(Bytes greeting) {
   }
   donor_key_ = challenge.donor_key;
   TRY_ASSIGN(const Answer answer, answer_challenge(challenge, secret_, claim_, random_, suite_));
-  send_hello(answer);
-  return {};
-}
-
-void Call::send_hello(const Answer& answer) {
   channel_.greet(bytes_of(answer.hello));
   channel_.secure(answer.keys);
   greeted_ = true;
+  return {};
 }
 
 Status Call::on_payload(const Header& header, Bytes /*body*/) {

@@ -33,7 +33,12 @@ class Call final : private Channel::Receiver {
   Call(std::unique_ptr<Stream> stream, std::string secret, const Claim& claim, Random& random,
        Caller& caller);
 
+  // As Channel::send(), in the version that was agreed.
+  size_t send(Header request, Bytes body = {}, std::span<const iovec> payload = {},
+              Handover handover = Handover::kCopy);
+
   Channel& channel() { return channel_; }
+  uint32_t version() const { return claim_.version(); }
   const std::string& secret() const { return secret_; }
   bool is_welcome() const { return welcome_; }
   // A donor knows the same token by another name in each.
@@ -53,7 +58,6 @@ class Call final : private Channel::Receiver {
   Status on_frame(const Header& header, Bytes body) override;
   void on_end(const Channel::Ending& ending) override { caller_.on_end(ending); }
 
-  void send_hello(const Answer& answer);
   Status take_welcome(Bytes body);
 
   std::string secret_;

@@ -1,14 +1,25 @@
 #include "protocol/handshake.h"
 
-#include <functional>
+#include <algorithm>
 
 namespace spillway {
 namespace {
 
 constexpr std::array<char, 8> kMagic = {'s', 'p', 'i', 'l', 'l', 'w', 'a', 'y'};
 
+// A donor's nonce. Version 5 takes a challenge of no other size, so the range has to fit in there.
+// A donor of that version draws the mark in one call of 2^32, which then fails and is made again.
+struct MarkedNonce {
+  static constexpr std::array<char, 4> kMark = {'u', 'p', 't', 'o'};
+
+  std::array<std::byte, 10> random;
+  std::array<char, 4> mark;
+  uint16_t newest_version;
+};
+
 // The root of all that is derived for one connection. Each side's nonce makes it fresh for them.
-Digest connection_secret(const std::string& secret, const auto& challenge, const Nonce& nonce) {
+Digest connection_secret(const std::string& secret, const Challenge& challenge,
+                         const Nonce& nonce) {
   return derive(std::as_bytes(std::span(secret)), "connection",
                 {bytes_of(challenge), bytes_of(nonce)});
 }
@@ -27,6 +38,10 @@ Digest borrower_key(const Digest& session) {
 
 Digest donor_key(const Digest& session) {
   return derive(session, "donor", {});
+}
+
+bool is_spoken(uint32_t version) {
+  return version >= kOldestProtocolVersion && version <= kProtocolVersion;
 }
 
 }  // namespace
@@ -48,7 +63,16 @@ VolumeId volume_id_for(Bytes credential) {
 }
 
 Challenge new_challenge(const KeyPair& donor, Random& random) {
-  return {{kMagic, kProtocolVersion}, random.draw<Nonce>(), donor.public_key};
+  auto nonce = random.draw<MarkedNonce>();
+  nonce.mark = MarkedNonce::kMark;
+  nonce.newest_version = kProtocolVersion;
+  return {{kMagic, kOldestProtocolVersion}, std::bit_cast<Nonce>(nonce), donor.public_key};
+}
+
+uint32_t choose_version(const Challenge& first) {
+  const auto nonce = std::bit_cast<MarkedNonce>(first.nonce);
+  const uint32_t newest = nonce.mark == MarkedNonce::kMark ? nonce.newest_version : 0;
+  return std::clamp(newest, first.preamble.version, kProtocolVersion);
 }
 
 Hello request_for_approved_suite() {
@@ -69,7 +93,7 @@ Status check_preamble(const Preamble& preamble) {
   if (preamble.magic != kMagic) {
     return failure("it is not a Spillway donor");
   }
-  if (preamble.version != kProtocolVersion) {
+  if (!is_spoken(preamble.version)) {
     return failure(
         "it speaks version {} of the protocol and this host version {}: upgrade the older",
         preamble.version, kProtocolVersion);
@@ -94,23 +118,6 @@ Result<Answer> answer_challenge(const Challenge& challenge, const std::string& s
                 {borrower_key(session), donor_key(session), claim.role == Role::kOwner, suite}};
 }
 
-bool is_release_to_version_4(const Preamble& preamble, const Claim& claim) {
-  return preamble.magic == kMagic && preamble.version == 4 && claim.role == Role::kOwner &&
-         claim.epoch == kLastEpoch;
-}
-
-Answer answer_version_4(const Version4Challenge& challenge, const std::string& secret,
-                        const Claim& claim, Random& random) {
-  const auto nonce = random.draw<Nonce>();
-  const Digest root = connection_secret(secret, challenge, nonce);
-  Claim masked = claim;
-  std::ranges::transform(claim.token, derive(root, "mask", {}), masked.token.begin(),
-                         std::bit_xor());
-  // Its one proof took the room of these two.
-  const auto proof = std::bit_cast<std::array<Proof, 2>>(derive(root, "proof", {bytes_of(masked)}));
-  return {{nonce, masked, proof[0], proof[1]}, {borrower_key(root), donor_key(root), false}};
-}
-
 Result<Admission> check_hello(const KeyPair& donor, const Challenge& challenge, const Hello& hello,
                               const ClusterSecrets& secrets) {
   const Claim& claim = hello.claim;
@@ -118,6 +125,9 @@ Result<Admission> check_hello(const KeyPair& donor, const Challenge& challenge, 
     const Digest root = connection_secret(secret, challenge, hello.nonce);
     if (!same_secret(hello.proof_of_secret, prove(root, claim))) {
       continue;
+    }
+    if (!is_spoken(claim.version())) {
+      return failure("it chose version {} of the protocol, which was not offered", claim.version());
     }
     const std::optional<Digest> exchanged = donor.agree(claim.token);
     const Digest session = session_secret(root, exchanged.value_or(Digest{}));

@@ -16,8 +16,10 @@
 
 namespace spillway {
 
-// Raise it with any change to what is sent, here or in messages.h.
-constexpr uint32_t kProtocolVersion = 5;
+// Raise it with any change to what is sent, here or in messages.h, and go on speaking the one
+// before: hosts are upgraded one at a time. A connection has the newest that both ends speak.
+constexpr uint32_t kProtocolVersion = 6;
+constexpr uint32_t kOldestProtocolVersion = 5;
 
 using Nonce = std::array<std::byte, 16>;
 
@@ -31,7 +33,7 @@ uint64_t mark_of(const Address& address);
 
 VolumeId volume_id_for(Bytes credential);
 
-enum class Role : uint32_t {
+enum class Role : uint16_t {
   kOwner = 1,  // Holds the lease. A volume has at most one such session with a donor.
   kReader,     // May only read.
   kWitness,    // Its farewell reports that the owner has died, which the owner may refute.
@@ -46,21 +48,29 @@ struct Claim {
   // An owner's session ends any whose epoch is no higher, and so fences that one's late writes.
   uint32_t epoch = 0;
   Role role = Role::kOwner;
+  // The version that it has chosen, which Call fills in. Version 5 leaves it zero.
+  uint16_t version_field = 0;
   Name name;  // See Name::of_volume().
+
+  uint32_t version() const { return version_field == 0 ? 5 : version_field; }
+  void set_version(uint32_t chosen) { version_field = chosen == 5 ? 0 : chosen; }
 };
 
 // The same in every version, so that a mismatch can be told from noise.
 struct Preamble {
   std::array<char, 8> magic;
-  uint32_t version;
+  uint32_t version;  // The oldest that the donor speaks.
 };
 Status check_preamble(const Preamble& preamble);
 
 struct Challenge {
   Preamble preamble;
-  Nonce nonce;
+  Nonce nonce;  // Its end names the newest version that the donor speaks, if that is above 5.
   Digest donor_key;
 };
+// For a challenge whose preamble has passed. The proofs cover the challenge and the claim, so the
+// handshake fails if anybody on the way alters what is offered or what is chosen.
+uint32_t choose_version(const Challenge& first);
 
 using Proof = std::array<std::byte, 16>;
 
@@ -94,17 +104,6 @@ struct Answer {
 };
 Result<Answer> answer_challenge(const Challenge& challenge, const std::string& secret,
                                 const Claim& claim, Random& random, Suite suite = Suite::kStandard);
-
-// A pager of version 4 may outlive its agent's upgrade, so a release message, and nothing else, is
-// still sent to a donor of that version. That shows the token to all who know the cluster secret,
-// which is harmless only because its volume is dead.
-struct Version4Challenge {
-  Preamble preamble;
-  Nonce nonce;
-};
-bool is_release_to_version_4(const Preamble& preamble, const Claim& claim);
-Answer answer_version_4(const Version4Challenge& challenge, const std::string& secret,
-                        const Claim& claim, Random& random);
 
 struct Admission {
   Claim claim;

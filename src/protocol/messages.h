@@ -34,6 +34,9 @@ enum class Kind : uint8_t {
   kWrite,     // Has Extents, and their bytes as payload.
   kRead,      // Has Extents. The reply's payload is their bytes.
   kFarewell,  // Releases every slab.
+  kUnpark,    // Brings a parked slab back to memory. The reply has a Load.
+  // From a witness, and not about its own token. Each reply has VolumeReports.
+  kListVolumes,  // Has a Name::of_volume(). Lists the volumes of that host.
 
   // From the donor.
   kWelcome = 64,  // The first frame. Has a Welcome, then a SlabReport for each slab of the volume.
@@ -80,14 +83,7 @@ constexpr uint16_t kFlagThreaded = 16;   // On a demand: the program has other t
 constexpr uint16_t kFlagSpare = 32;      // On a keep: its pages have enough other copies.
 constexpr uint16_t kFlagAskAgain = 64;   // On a farewell's reply: a restart could undo it.
 constexpr uint16_t kFlagAttested = 128;  // On a witness's farewell: see Death::kAttested.
-// With one of these, a witness's farewell has a Name::of_volume(), and is about that and not its
-// own token. The reply repeats the flag, which shows that the donor knows it, and has
-// VolumeReports.
-constexpr uint16_t kFlagListHost = 256;  // Lists the volumes of that host.
-constexpr uint16_t kFlagForget = 512;    // Deletes that volume's slabs, and lists what it deleted.
-
-constexpr uint16_t kFlagUnpark = 1024;  // On a keep: bring this parked slab back to memory.
-// 16384 is taken: see docs/wire-format.md.
+// 256, 512 and 1024 are taken: see version_5.h. So is 16384: see docs/wire-format.md.
 
 // On a read: the volume checks the pages' seals, and asks again without this flag before it blames
 // anybody. On the reply: the payload has no tag. A donor that does not know the flag sends one.

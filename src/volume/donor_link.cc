@@ -38,7 +38,7 @@ void DonorLink::request(Header header, Bytes body, std::span<const iovec> payloa
     tick_timer_->set_no_later_than(last_sent_ + kTick);
   }
   header.request = ++last_request_id_;
-  const size_t size = call_->channel().send(header, body, payload, handover);
+  const size_t size = call_->send(header, body, payload, handover);
   flush_timer_->set_soon();
   context_.totals.sent_bytes += size;
   speed_.note_write_sent(header.kind == Kind::kWrite ? size / context_.options.page_size : 0);

@@ -18,9 +18,10 @@ class Messenger final : private Call::Caller {
             const Address& donor, const DeathReport& report, std::function<void()> delivered)
       : env_(env),
         secret_(std::move(secret)),
-        claim_{token_for(credential, donor), kLastEpoch,
-               report.death == Death::kKnown ? Role::kOwner : Role::kWitness,
-               Name::from("a release message")},
+        claim_{.token = token_for(credential, donor),
+               .epoch = kLastEpoch,
+               .role = report.death == Death::kKnown ? Role::kOwner : Role::kWitness,
+               .name = Name::from("a release message")},
         report_(report),
         donor_(donor),
         delivered_(std::move(delivered)),
@@ -40,9 +41,9 @@ class Messenger final : private Call::Caller {
   Status on_welcome(Site /*donor*/, std::span<const SlabReport> /*slabs*/) override {
     // It may be the right donor all the same, behind a NAT, and no other comes to harm by it.
     is_wanted_again_ = report_.peers != nullptr && !check_route(*call_, donor_, *report_.peers);
-    call_->channel().send({.kind = Kind::kFarewell,
-                           .flags = report_.death == Death::kAttested ? kFlagAttested : uint16_t{0},
-                           .request = report_.id});
+    call_->send({.kind = Kind::kFarewell,
+                 .flags = report_.death == Death::kAttested ? kFlagAttested : uint16_t{0},
+                 .request = report_.id});
     return {};
   }
 

@@ -115,7 +115,6 @@ void UnparkRequests::ask_for_slabs() {
   }
 }
 
-// A donor that does not know the flag sends no load, and so seems to have no room.
 void UnparkRequests::ask(DonorLink& link, SlabId slab) {
   const auto entry = unanswered_.insert(link.address());
   const auto done = [this, entry, slab](Outcome outcome, const Load& load) {
@@ -129,7 +128,7 @@ void UnparkRequests::ask(DonorLink& link, SlabId slab) {
     }
     context_.wake();
   };
-  link.ask_load({.kind = Kind::kKeep, .flags = kFlagUnpark, .slab = slab}, {}, done);
+  link.ask_load({.kind = Kind::kUnpark, .slab = slab}, {}, done);
 }
 
 }  // namespace spillway

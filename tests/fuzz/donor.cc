@@ -107,14 +107,16 @@ class Scene {
 
  private:
   void call(uint32_t slot) {
-    const Claim claim{Token{std::byte(input_.below(kSlots))}, input_.mostly_below<uint32_t>(3),
-                      Role{1 + input_.mostly_below<uint32_t>(2)}, Name::from(input_.text(4))};
+    const Claim claim{.token = {std::byte(input_.below(kSlots))},
+                      .epoch = input_.mostly_below<uint32_t>(3),
+                      .role = static_cast<Role>(1 + input_.mostly_below<uint16_t>(3)),
+                      .name = Name::from(input_.text(4))};
     attackers_[slot].reset();
     attackers_[slot] = std::make_unique<Borrower>(attacker_, address_, claim, kAttackersByte);
   }
 
   void request(Borrower& attacker) {
-    const Header header{.kind = Kind(1 + input_.mostly_below<uint8_t>(7)),
+    const Header header{.kind = Kind(1 + input_.mostly_below<uint8_t>(10)),
                         .flags = input_.mostly_below<uint16_t>(4),
                         .request = input_.below(4),
                         .slab = SlabId{input_.mostly_below<uint32_t>(kSlabs)}};

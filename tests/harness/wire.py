@@ -13,17 +13,19 @@ from cryptography.hazmat.primitives.cmac import CMAC
 from cryptography.hazmat.primitives.poly1305 import Poly1305
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-PING, LEASE, RELEASE, KEEP, WRITE, READ, FAREWELL = range(1, 8)
+PING, LEASE, RELEASE, KEEP, WRITE, READ, FAREWELL, UNPARK, LIST_VOLUMES = range(1, 10)
 WELCOME, NOTICE, REPLY = range(64, 67)
 DONE, NO_ROOM, OUTDATED, NO_SUCH_SLAB = range(4)
 OWNER, WITNESS = 1, 3
-ATTESTED, FORGET = 128, 512
+ATTESTED = 128
+LISTING, FORGET, UNPARKING = 256, 512, 1024  # Flags of version 5.
+LENT, LEAVING, RECALLED, PARKED = range(4)
 
 HEADER = struct.Struct("<BBHIIII")
 CLAIM = struct.Struct("<32sII128s")
 EXTENT = struct.Struct("<II")
 
-Frame = namedtuple("Frame", "kind outcome request slab body payload")
+Frame = namedtuple("Frame", "kind outcome flags request slab body payload")
 
 
 def address_of(text):
@@ -85,12 +87,12 @@ class Line:
 
     def receive(self):
         header, signature = self.take(HEADER.size), self.take(16)
-        kind, outcome, _, request, slab, body_size, payload_size = HEADER.unpack(header)
+        kind, outcome, flags, request, slab, body_size, payload_size = HEADER.unpack(header)
         body = self.take(body_size)
         assert signature == self._sign("received", header + body)
         payload = self.take(payload_size)
-        return Frame(kind, outcome, request, slab, body.removesuffix(self._tag("received", payload)),
-                     payload)
+        return Frame(kind, outcome, flags, request, slab,
+                     body.removesuffix(self._tag("received", payload)), payload)
 
 
 class Caller(Line):
@@ -98,22 +100,26 @@ class Caller(Line):
     `token` is one that it has seen in a Hello, and claims as its own. With another's `key` it speaks
     of the same volume."""
 
-    def __init__(self, host, secret, source, token=None, key=None, role=OWNER):
+    def __init__(self, host, secret, source, token=None, key=None, role=OWNER, version=6,
+                 names=b"\x1b[2Jenemy"):
         super().__init__(socket.create_connection(address_of(host.status()["listen"]), timeout=30,
                                                   source_address=(source, 0)))
         challenge, nonce = self.take(60), os.urandom(16)
+        assert challenge[:12] == b"spillway\5\0\0\0" and challenge[22:28] == b"upto\6\0"
         root = derive(secret, "connection", challenge, nonce)
         self.key = key = key or X25519PrivateKey.generate()
         session = session_secret(root, key, challenge[28:])
-        claim = CLAIM.pack(token or public_half(key), 2**31, role, b"\x1b[2Jenemy")
+        role_and_version = role if version == 5 else role | version << 16
+        claim = CLAIM.pack(token or public_half(key), 2**31, role_and_version, names)
         proofs = b"".join(derive(each, "proof", claim)[:16] for each in (root, session))
         self.socket.sendall(nonce + claim + proofs)
         self.secure(session, "borrower", "donor")
         self.welcome = self.receive()
+        self.slabs = list(struct.iter_unpack("<II", self.welcome.body[256:]))
 
-    def ask(self, *request):
+    def ask(self, *request, **more):
         """The reply. Notices are ignored."""
-        self.send(*request)
+        self.send(*request, **more)
         while (frame := self.receive()).kind != REPLY:
             pass
         return frame
@@ -123,16 +129,17 @@ class Caller(Line):
 
 
 class Callee(Line):
-    """A donor's end, which has admitted a borrower and told it that it has these slabs here."""
+    """A donor's end, of version 5, which has admitted a borrower and told it that it has these slabs
+    here."""
 
-    def __init__(self, connection, secret, greeting, slabs=()):
+    def __init__(self, connection, secret, greeting, slabs=(), name=b"enemy", rack=b"its own rack"):
         super().__init__(connection)
         key = X25519PrivateKey.generate()
         challenge = greeting + os.urandom(16) + public_half(key)
         self.socket.sendall(challenge)
         nonce, claim, _ = self.take(16), self.take(CLAIM.size), self.take(32)
         root = derive(secret, "connection", challenge, nonce)
-        self.token = CLAIM.unpack(claim)[0]
+        self.token, self.epoch, self.role_and_version, _ = CLAIM.unpack(claim)
         self.secure(session_secret(root, key, self.token), "donor", "borrower")
-        self.send(WELCOME, body=struct.pack("<128s128s", b"enemy", b"its own rack")
+        self.send(WELCOME, body=struct.pack("<128s128s", name, rack)
                   + b"".join(struct.pack("<II", slab, 0) for slab in slabs))

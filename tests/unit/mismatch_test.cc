@@ -7,6 +7,7 @@
 
 #include "protocol/channel.h"
 #include "support/checked_volume.h"
+#include "support/puppet.h"
 
 namespace spillway {
 namespace {
@@ -151,27 +152,75 @@ TEST(Mismatch, AnOlderDonorIsNamedThoughItsChallengeIsShorter) {
   EXPECT_THAT(warnings.lines(), testing::Contains(HasSubstr("version 4")));
 }
 
-// Of the layouts, the numbering, the handshake, the signatures and the tags.
-uint64_t fingerprint_of_the_format() {
-  const auto number = [](auto enumerator) { return static_cast<size_t>(enumerator); };
-  const std::array shapes = {sizeof(Challenge),
-                             sizeof(Hello),
-                             sizeof(Header),
-                             sizeof(Welcome),
-                             sizeof(SlabReport),
-                             sizeof(Load),
-                             sizeof(LeaseTerms),
-                             sizeof(Extent),
-                             kMaxExtents,
-                             kMaxPayloadSize,
-                             number(Kind::kFarewell),
-                             number(Kind::kReply),
-                             number(Outcome::kUnanswered),
-                             number(Standing::kGone)};
+// The challenge of a donor that speaks these versions.
+Challenge challenge_offering(uint32_t oldest, uint8_t newest) {
   sim::SeededRandom random(1);
-  const Answer answer = *answer_challenge(new_challenge(KeyPair({}), random), "secret", {}, random);
-  const auto signature =
-      FrameSigner(answer.keys.sending).sign_next(bytes_of(shapes), bytes_of(answer.hello));
+  Challenge challenge = new_challenge(KeyPair({}), random);
+  challenge.preamble.version = oldest;
+  challenge.nonce[sizeof(Nonce) - 2] = std::byte{newest};
+  return challenge;
+}
+
+TEST(Mismatch, TheNewestVersionThatBothSpeakIsChosen) {
+  EXPECT_EQ(choose_version(challenge_offering(5, 5)), 5);
+  EXPECT_EQ(choose_version(challenge_offering(5, kProtocolVersion)), kProtocolVersion);
+  EXPECT_EQ(choose_version(challenge_offering(kProtocolVersion, kProtocolVersion + 1)),
+            kProtocolVersion);
+  Challenge unmarked = challenge_offering(5, kProtocolVersion);
+  unmarked.nonce[sizeof(Nonce) - 3] ^= std::byte{1};
+  EXPECT_EQ(choose_version(unmarked), 5);
+}
+
+TEST(Mismatch, NobodyOnTheWayCanForceTheOlderVersion) {
+  TestCluster cluster({.donors = 1, .racks = 1});
+  const Address donor = cluster.machine(0).address(TestCluster::kPort);
+  sim::Machine& borrower = cluster.add_machine();
+  const auto is_admitted_with = [&](size_t greeting_size, size_t offset, uint8_t replacement) {
+    cluster.world().wiretap = [=](const sim::Machine&, const sim::Machine&, MutableBytes bytes) {
+      if (bytes.size() == greeting_size) {
+        bytes[offset] = std::byte{replacement};
+      }
+    };
+    return Puppet(borrower, donor, {}).is_admitted();
+  };
+  const size_t offered = offsetof(Challenge, donor_key) - 2;
+  const size_t chosen = offsetof(Hello, claim) + offsetof(Claim, version_field);
+  EXPECT_TRUE(is_admitted_with(sizeof(Challenge), offered, kProtocolVersion));
+  EXPECT_TRUE(is_admitted_with(sizeof(Hello), chosen, kProtocolVersion));
+  EXPECT_FALSE(is_admitted_with(sizeof(Challenge), offered, 5));
+  EXPECT_FALSE(is_admitted_with(sizeof(Challenge), offered - 1, 0));  // The mark.
+  EXPECT_FALSE(is_admitted_with(sizeof(Hello), chosen, 0));
+}
+
+// Of the layouts, the numbering, the handshake, the signatures and the tags.
+uint64_t fingerprint_of_the_format(uint32_t version) {
+  const auto number = [](auto enumerator) { return static_cast<size_t>(enumerator); };
+  std::vector shapes = {sizeof(Challenge),
+                        sizeof(Hello),
+                        sizeof(Header),
+                        sizeof(Welcome),
+                        sizeof(SlabReport),
+                        sizeof(Load),
+                        sizeof(LeaseTerms),
+                        sizeof(Extent),
+                        kMaxExtents,
+                        kMaxPayloadSize,
+                        number(Kind::kFarewell),
+                        number(Kind::kReply),
+                        number(Outcome::kUnanswered),
+                        number(Standing::kGone)};
+  sim::SeededRandom random(1);
+  Challenge challenge = new_challenge(KeyPair({}), random);
+  if (version == 5) {
+    challenge.nonce = sim::SeededRandom(1).draw<Nonce>();
+  } else {
+    shapes.insert(shapes.end(), {number(Kind::kUnpark), number(Kind::kListVolumes)});
+  }
+  Claim claim{};
+  claim.set_version(choose_version(challenge));
+  const Answer answer = *answer_challenge(challenge, "secret", claim, random);
+  const auto signature = FrameSigner(answer.keys.sending)
+                             .sign_next(std::as_bytes(std::span(shapes)), bytes_of(answer.hello));
   const iovec payload = to_iovec(signature);
   const auto tag =
       PayloadTagger::create(answer.keys.sending, Suite::kStandard)->tag(1, {&payload, 1});
@@ -179,8 +228,9 @@ uint64_t fingerprint_of_the_format() {
 }
 
 TEST(Mismatch, TheFormatChangesOnlyWithTheVersion) {
-  EXPECT_EQ(std::pair(kProtocolVersion, fingerprint_of_the_format()),
-            std::pair(5U, 9473532612425049358UL))
+  EXPECT_EQ(fingerprint_of_the_format(5), 9473532612425049358UL);
+  EXPECT_EQ(std::pair(kProtocolVersion, fingerprint_of_the_format(kProtocolVersion)),
+            std::pair(6U, 0UL))
       << "raise kProtocolVersion, bring docs/wire-format.md up to date, and then change this line";
 }
 
