@@ -300,6 +300,13 @@ void Agent::obey(const Message& request, const ControlServer::Reply& reply) {
   if (const auto* container = std::get_if<DetachRequest>(&request)) {
     return detach(*container, answer_with<Detached>(reply));
   }
+  if (const auto* forget = std::get_if<ForgetRequest>(&request)) {
+    Forgotten done{.releases = roster_->reaper().sign_releases(forget->volumes)};
+    for (const VolumeId volume : forget->volumes) {
+      std::ranges::copy(donor_->forget(forget->host, volume), std::back_inserter(done.deleted));
+    }
+    return reply(done);
+  }
   if (const auto* lend = std::get_if<LendRequest>(&request)) {
     spdlog::info("told to offer {}", format_size(lend->bytes));
     offer_->lend(lend->bytes);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "os/limits.h"
+#include "protocol/handshake.h"
 
 namespace spillway {
 namespace {
@@ -64,7 +65,9 @@ void Reaper::release(const BorrowerRecords::Key& key, const Enrolment& dead, Dea
   spdlog::info("borrower {} {}; telling its {} donors", dead.name,
                death == Death::kKnown ? "has exited" : "seems to have died in a reboot",
                dead.donors.size());
-  const DeathReport report{death, env_.random.draw<uint32_t>(), &terms_.candidates};
+  const DeathReport report{
+      death, env_.random.draw<uint32_t>(), &terms_.candidates,
+      death == Death::kKnown ? PublicKey{} : volume_key_for(dead.credential).public_key()};
   const auto volume = std::make_shared<DeadVolume>(
       DeadVolume{key, dead.credential, report, env_.clock.now(), dead.donors.size()});
   for (const Address& donor : dead.donors) {
@@ -101,6 +104,25 @@ void Reaper::spare(const Enrolment& living) {
     records_.remove_death(living.marker.filename());
   }
   timer_->set_soon();
+}
+
+std::vector<SignedRelease> Reaper::sign_releases(const std::vector<VolumeId>& volumes) const {
+  std::set<VolumeCredential> dead;
+  for (const auto& [donor, backlog] : backlogs_) {
+    for (const auto& volume : backlog.volumes) {
+      dead.insert(volume->credential);
+    }
+  }
+  for (const auto& [time, repeat] : to_repeat_) {
+    dead.insert(repeat.second->credential);
+  }
+  std::vector<SignedRelease> releases;
+  for (const VolumeCredential& credential : dead) {
+    if (!is_in_fips_mode() && std::ranges::count(volumes, volume_id_for(credential)) != 0) {
+      releases.push_back(SignedRelease::by(volume_key_for(credential)));
+    }
+  }
+  return releases;
 }
 
 void Reaper::enqueue(const Address& donor, std::shared_ptr<DeadVolume> volume) {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "agent/borrower_records.h"
+#include "protocol/volume_key.h"
 #include "volume/release_message.h"
 
 namespace spillway {
@@ -25,6 +26,9 @@ class Reaper {
                const std::vector<Address>& known);
   // Says no more of a volume with a state folder that has enrolled, whatever it was taken for.
   void spare(const Enrolment& living);
+  // For an operator who knows that these volumes are dead: a release for each that it still tells
+  // donors of. No other is signed, so that a mistaken id costs a living volume nothing.
+  std::vector<SignedRelease> sign_releases(const std::vector<VolumeId>& volumes) const;
 
  private:
   struct DeadVolume {

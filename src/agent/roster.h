@@ -34,6 +34,7 @@ class Roster {
   void send_to(const Path& state_folder, const Message& message);
 
   bool lists(VolumeId volume) const;
+  const Reaper& reaper() const { return reaper_; }
 
   // Calls `done`, later, with figures no older than this call, from all who answer promptly.
   void survey(Surveyed done);

@@ -38,7 +38,7 @@ Status check_that_host_is_gone(const std::string& host, const Inquiries& survey)
   const auto refusal = [&](const std::string& reason) {
     return failure(
         "{0} is not gone: {1}. Nothing was deleted. To free only the slabs of its volumes that "
-        "have died, run `spillway forget --dead-only {0}` on {0} itself",
+        "have died, run `spillway forget --dead-only {0}`",
         host, reason);
   };
   for (const HostInquiry& inquiry : survey) {
@@ -54,12 +54,21 @@ Status check_that_host_is_gone(const std::string& host, const Inquiries& survey)
   return {};
 }
 
-// This host's agent, which is the first in the survey, knows nothing of a clone's volumes.
-Status check_that_name_is_unique(const std::string& host, const Inquiries& survey) {
-  const HostInquiry& own = survey.front();
+// Only the host's agent knows which of its silent volumes are alive, and it knows nothing of a
+// clone's.
+Status check_that_one_agent_answers(const std::string& host, const Inquiries& survey) {
+  const auto is_its_agent = [name = Name::from(host).escaped()](const HostInquiry& inquiry) {
+    return inquiry.donor_name == name && inquiry.problem.empty();
+  };
+  const auto first = std::ranges::find_if(survey, is_its_agent);
+  if (first == survey.end()) {
+    return failure(
+        "only the agent of {} knows which of its volumes are alive, and it is not among those "
+        "that answered. Nothing was deleted",
+        host);
+  }
   for (const HostInquiry& other : survey) {
-    if (!own.donor_name.empty() && other.donor_name == own.donor_name &&
-        other.donor_key != own.donor_key) {
+    if (other.donor_name == first->donor_name && other.donor_key != first->donor_key) {
       return failure(
           "the agent at {} is called {} too, and its volumes may only be paused. Nothing was "
           "deleted. Give one of them another `host`",
@@ -85,9 +94,10 @@ std::set<VolumeId> living_volumes(const HostStatus& here, const Inquiries& surve
   return living;
 }
 
-// Donors know a paused volume by the name that its host had when it last called.
-Status add_those_of_renamed_hosts(const std::string& secret, const Inquiries& survey,
-                                  std::set<VolumeId>& living) {
+// Every agent is asked, since donors know a paused volume by the name that its host had when it
+// last called.
+Status add_those_that_agents_list(const std::string& host, const std::string& secret,
+                                  const Inquiries& survey, std::set<VolumeId>& living) {
   std::set<VolumeId> doubtful;
   for (const HostInquiry& inquiry : survey) {
     for (const VolumeReport& report : inquiry.volumes) {
@@ -110,7 +120,7 @@ Status add_those_of_renamed_hosts(const std::string& secret, const Inquiries& su
     }
     for (const VolumeReport& report : inquiry.volumes) {
       if (report.is_silent == 0 && doubtful.contains(report.volume) &&
-          living.insert(report.volume).second) {
+          living.insert(report.volume).second && inquiry.donor_name != Name::from(host).escaped()) {
         fmt::print("A volume is spared, since it lives on the host that is now called {}.\n",
                    inquiry.donor_name);
       }
@@ -137,8 +147,29 @@ Inquiries plan_deletions(const Inquiries& survey, const std::set<VolumeId>& livi
   return deletions;
 }
 
+// This host's own donor is told through the control socket. The others get the releases that this
+// host's agent can sign.
+Status carry_out(const ForgetOptions& options, const std::string& secret, const Address& own,
+                 Inquiries& deletions) {
+  std::set<VolumeId> dead;
+  for (const HostInquiry& deletion : deletions) {
+    dead.insert(deletion.to_forget.begin(), deletion.to_forget.end());
+  }
+  TRY_ASSIGN(
+      Forgotten forgotten,
+      ask_agent<Forgotten>(options.agent, ForgetRequest{options.host, {dead.begin(), dead.end()}}));
+  for (HostInquiry& deletion : deletions) {
+    deletion.releases = forgotten.releases;
+    if (deletion.donor == own) {
+      deletion.volumes = std::exchange(forgotten.deleted, {});
+    }
+  }
+  return inquire_about_host(options.host, secret, deletions);
+}
+
 // Fails unless all that was asked for is deleted.
-Status report_deletions(const std::string& host, const Inquiries& deletions) {
+Status report_deletions(const ForgetOptions& options, const Inquiries& deletions) {
+  const std::string& host = options.host;
   uint64_t total = 0;
   std::vector<std::string> unfinished;
   for (const HostInquiry& deletion : deletions) {
@@ -160,9 +191,9 @@ Status report_deletions(const std::string& host, const Inquiries& deletions) {
   name_unanswered(deletions);
   if (!unfinished.empty()) {
     return failure(
-        "some slabs are left, and a donor takes no third host's word that {0} is gone. Run "
-        "`spillway forget {0}` on {1}",
-        host, fmt::join(unfinished, ", "));
+        "some slabs are left, since a donor obeys only their volume's key or its own operator. Run "
+        "`spillway forget {}{}` on {}",
+        options.dead_only ? "--dead-only " : "", host, fmt::join(unfinished, ", "));
   }
   return {};
 }
@@ -171,29 +202,25 @@ Result<int> forget(const ForgetOptions& options) {
   const std::string& host = options.host;
   TRY_ASSIGN(const auto terms, ask_agent<Terms>(options.agent, BorrowRequest{}));
   TRY_ASSIGN(auto here, ask_agent<HostStatus>(options.agent, StatusRequest{}));
-  if (options.dead_only && here.site.host != host) {
-    return failure("only the agent of {} knows which of its volumes are alive, and this is {}",
-                   host, here.site.host);
-  }
   TRY_ASSIGN(Inquiries survey, inquiries_to_every_donor(here, terms));
   TRY(inquire_about_host(host, terms.secrets.front(), survey));
   name_unanswered(survey);
   if (options.dead_only) {
-    TRY(check_that_name_is_unique(host, survey));
+    TRY(check_that_one_agent_answers(host, survey));
     // Only a list from after the survey has every living volume that the survey found.
     TRY_ASSIGN(here, ask_agent<HostStatus>(options.agent, StatusRequest{}));
   } else {
     TRY(check_that_host_is_gone(host, survey));
   }
   std::set<VolumeId> living = living_volumes(here, survey);
-  TRY(add_those_of_renamed_hosts(terms.secrets.front(), survey, living));
+  TRY(add_those_that_agents_list(host, terms.secrets.front(), survey, living));
   Inquiries deletions = plan_deletions(survey, living);
   if (deletions.empty()) {
     fmt::print("No donor that answered holds slabs of a dead volume of {}.\n", host);
     return 0;
   }
-  TRY(inquire_about_host(host, terms.secrets.front(), deletions));
-  TRY(report_deletions(host, deletions));
+  TRY(carry_out(options, terms.secrets.front(), survey.front().donor, deletions));
+  TRY(report_deletions(options, deletions));
   return 0;
 }
 
@@ -210,7 +237,7 @@ void add_forget_command(Command program) {
   command.option("HOST", "NAME", take_host, "Its name, as in its setting `host`",
                  Presence::kRequired);
   command.flag("--dead-only", options->dead_only,
-               "On HOST itself: forget only the volumes that its agent does not know to be alive");
+               "Forget only the volumes that the agent of HOST does not know to be alive");
   command.agent_socket(options->agent);
   command.on_run([options] { return forget(*options); });
 }

@@ -28,30 +28,47 @@ class Inquirer final : private Call::Caller {
   bool finished() const { return ended_ || clock_.now() > deadline_; }
 
  private:
-  void ask_about(VolumeId volume) {
-    call_.send(inquiry_.to_forget.empty() ? Header{.kind = Kind::kListVolumes}
-                                          : Header{.kind = Kind::kFarewell, .flags = kFlagForget},
-               bytes_of(Name::of_volume("", host_, volume)));
-    ++replies_due_;
+  void ask_about(const std::vector<VolumeId>& volumes, Header request) {
+    for (const VolumeId volume : volumes) {
+      call_.send(request, bytes_of(Name::of_volume("", host_, volume)));
+    }
+    replies_due_ = volumes.size();
+  }
+
+  // One at a time, since the donor may be too busy to check it.
+  void relay_next_release() {
+    if (replies_due_ > 0) {
+      call_.send({.kind = Kind::kRelayRelease}, bytes_of(inquiry_.releases[replies_due_ - 1]));
+    } else {
+      end("");
+    }
   }
 
   Status on_welcome(Site donor, std::span<const SlabReport> /*slabs*/) override {
     inquiry_.donor_name = std::move(donor.host);
     inquiry_.donor_key = call_.donor_key();
-    for (const VolumeId volume :
-         inquiry_.to_forget.empty() ? inquiry_.to_look_for : inquiry_.to_forget) {
-      ask_about(volume);
+    if (inquiry_.to_forget.empty()) {
+      ask_about(inquiry_.to_look_for, {.kind = Kind::kListVolumes});
+    } else if (call_.version() == 5) {
+      ask_about(inquiry_.to_forget, {.kind = Kind::kFarewell, .flags = kFlagForget});
+    } else {
+      is_relaying_ = true;
+      replies_due_ = inquiry_.releases.size();
+      relay_next_release();
     }
     return {};
   }
 
-  Status on_reply(const Header& /*reply*/, Bytes body) override {
+  Status on_reply(const Header& reply, Bytes body) override {
     std::vector<VolumeReport> volumes;
     if (replies_due_ == 0 || !decode_list(body, volumes)) {
       return failure("it sent a malformed reply");
     }
     inquiry_.volumes.insert(inquiry_.volumes.end(), volumes.begin(), volumes.end());
-    if (--replies_due_ == 0) {
+    replies_due_ -= reply.outcome == Outcome::kNoRoom ? 0 : 1;
+    if (is_relaying_) {
+      relay_next_release();
+    } else if (replies_due_ == 0) {
       end("");
     }
     return {};
@@ -78,6 +95,7 @@ class Inquirer final : private Call::Caller {
   const std::string& host_;
   Instant deadline_;
   size_t replies_due_ = 0;
+  bool is_relaying_ = false;
   bool ended_ = false;
   Call call_;
 };

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "env/address.h"
-#include "protocol/crypto.h"
 #include "protocol/messages.h"
+#include "protocol/volume_key.h"
 
 namespace spillway {
 
@@ -15,6 +15,8 @@ namespace spillway {
 struct HostInquiry {
   Address donor;
   std::vector<VolumeId> to_forget;  // With none, the donor only lists them.
+  // What has them deleted. Only a donor of version 5 goes by `to_forget` and the caller's address.
+  std::vector<SignedRelease> releases;
   // Each that lives on the donor's own host is listed as heard. Zero stands for no volume.
   std::vector<VolumeId> to_look_for = {VolumeId{}};
 

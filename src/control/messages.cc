@@ -12,9 +12,10 @@ using Json = nlohmann::json;
 
 // In the order of Message's alternatives.
 constexpr std::array<std::string_view, std::variant_size_v<Message>> kTypeNames = {
-    "refusal",  "status", "lend",      "drain",        "reclaim", "host",         "reclaimed",
-    "borrow",   "terms",  "enrolment", "stats_wanted", "stats",   "repair_share", "attach",
-    "attached", "reload", "loan",      "loan_grant",   "detach",  "detached"};
+    "refusal",      "status",   "lend",     "drain",     "reclaim",      "host",
+    "reclaimed",    "borrow",   "terms",    "enrolment", "stats_wanted", "stats",
+    "repair_share", "attach",   "attached", "reload",    "loan",         "loan_grant",
+    "detach",       "detached", "forget",   "forgotten"};
 
 // Each describe() lists a type's fields once, for writing and reading alike.
 template <typename T>
@@ -53,6 +54,26 @@ void describe(AttachRequest& request, auto&& field) {
 void describe(DetachRequest& request, auto&& field) {
   field("cgroup", request.cgroup);
   field("cgroup_id", request.cgroup_id);
+}
+
+void describe(ForgetRequest& request, auto&& field) {
+  field("host", request.host);
+  field("volumes", request.volumes);
+}
+
+void describe(VolumeReport& report, auto&& field) {
+  field("volume_id", report.volume);
+  field("bytes", report.bytes);
+}
+
+void describe(SignedRelease& release, auto&& field) {
+  field("volume_key", release.volume);
+  field("signature", release.signature);
+}
+
+void describe(Forgotten& forgotten, auto&& field) {
+  field("deleted", forgotten.deleted);
+  field("releases", forgotten.releases);
 }
 
 void describe(RepairShare& share, auto&& field) {

@@ -13,6 +13,7 @@
 #include "os/life_lock.h"
 #include "os/process_identity.h"
 #include "os/system_environment.h"
+#include "protocol/volume_key.h"
 #include "volume/volume.h"
 
 namespace spillway {
@@ -71,6 +72,17 @@ struct DetachRequest {
 };
 
 struct Detached {};
+
+// The operator's word that these volumes of a host are dead. Answered by Forgotten.
+struct ForgetRequest {
+  std::string host;
+  std::vector<VolumeId> volumes;
+};
+
+struct Forgotten {
+  std::vector<VolumeReport> deleted;    // From this host's donor.
+  std::vector<SignedRelease> releases;  // For other donors, of those that were this host's own.
+};
 
 struct BorrowerStatus {
   pid_t pid = 0;
@@ -194,10 +206,11 @@ struct LoanGrant {
   bool carries_loans = false;
 };
 
-using Message = std::variant<Refusal, StatusRequest, LendRequest, DrainRequest, ReclaimRequest,
-                             HostStatus, ReclaimReport, BorrowRequest, Terms, Enrolment,
-                             StatsRequest, VolumeStats, RepairShare, AttachRequest, Attached,
-                             ReloadRequest, LocalLoan, LoanGrant, DetachRequest, Detached>;
+using Message =
+    std::variant<Refusal, StatusRequest, LendRequest, DrainRequest, ReclaimRequest, HostStatus,
+                 ReclaimReport, BorrowRequest, Terms, Enrolment, StatsRequest, VolumeStats,
+                 RepairShare, AttachRequest, Attached, ReloadRequest, LocalLoan, LoanGrant,
+                 DetachRequest, Detached, ForgetRequest, Forgotten>;
 
 // One line, with its newline.
 std::string encode_message(const Message& message);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "donor/fair_share.h"
+#include "donor/forgetting.h"
 #include "donor/ledger.h"
 #include "donor/reclaimer.h"
 #include "donor/session.h"
@@ -20,7 +21,8 @@ constexpr Duration kTick = 1s;
 constexpr Duration kHandshakeTime = 10s;
 // For a volume that is said to have died.
 constexpr Duration kLastLease = 5s;
-// After so long in key exchanges, all else that is due goes first, such as a reclaim.
+// After so long in key exchanges and signatures, all else that is due goes first, such as a
+// reclaim.
 constexpr Duration kHandshakeSlice = 4ms;
 constexpr Duration kParkingStep = 5ms;
 constexpr Duration kLoadingStep = 20ms;
@@ -73,6 +75,10 @@ class LeasingDonor final : public Donor, private Session::Host {
   void prepare_to_stop() override {
     stopping_ = true;
     parking_timer_->set_soon();
+  }
+
+  std::vector<VolumeReport> forget(std::string_view host, VolumeId volume) override {
+    return forget_volume(ledger_, Name::of_volume("", host, volume));
   }
 
   uint64_t untouched_bytes() const override {
@@ -160,8 +166,10 @@ class LeasingDonor final : public Donor, private Session::Host {
     return *approved_key_;
   }
 
+  bool has_time_for_keys() const override { return handshake_time_ < kHandshakeSlice; }
+
   bool may_admit(Session& session) override {
-    if (handshake_time_ < kHandshakeSlice && awaiting_admission_.empty()) {
+    if (has_time_for_keys() && awaiting_admission_.empty()) {
       return true;
     }
     awaiting_admission_.insert(session.id());
@@ -177,7 +185,7 @@ class LeasingDonor final : public Donor, private Session::Host {
   }
 
   void admit_waiting() {
-    for (handshake_time_ = {}; handshake_time_ < kHandshakeSlice && !awaiting_admission_.empty();) {
+    for (handshake_time_ = {}; has_time_for_keys() && !awaiting_admission_.empty();) {
       sessions_.at(awaiting_admission_.extract(awaiting_admission_.begin()).value())->admit_late();
     }
   }

@@ -40,6 +40,10 @@ class Donor {
   // Whenever stats() shows nothing unsaved, it can be destroyed at the cost of no page.
   virtual void prepare_to_stop() = 0;
 
+  // For this host's operator, and never for a caller: deletes the slabs of one of a host's volumes,
+  // if its lease has run out. Returns what it deleted.
+  virtual std::vector<VolumeReport> forget(std::string_view host, VolumeId volume) = 0;
+
   // The part of what is lent that the system still counts as available.
   virtual uint64_t untouched_bytes() const = 0;
   virtual DonorStats stats() const = 0;

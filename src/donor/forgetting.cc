@@ -32,23 +32,41 @@ std::vector<VolumeReport> list_volumes_of_host(const Ledger& ledger, const Name&
   return volumes;
 }
 
-std::vector<VolumeReport> forget_volume(Ledger& ledger, const Name& subject, const Address& caller,
-                                        const std::optional<Address>& called) {
+std::vector<VolumeReport> forget_volume(Ledger& ledger, const Name& subject) {
   const std::string host = subject.host_part().escaped();
-  const bool is_donors_decision =
-      called && (caller.ip == called->ip || ledger.env().network.calls_from(caller, *called)) &&
-      std::ranges::all_of(list_volumes_of_host(ledger, subject), &VolumeReport::is_silent);
   std::vector<VolumeReport> deleted;
   for (auto& [token, tenant] : ledger.tenants()) {
     if (tenant.host == host && tenant.volume_id == subject.id_part() && tenant.expired &&
-        !tenant.slabs.empty() && (is_donors_decision || caller.ip == tenant.origin)) {
-      spdlog::warn("told by {} to forget {} of {}: deleting its {}", caller.to_string(),
-                   tenant.name, host, format_size(tenant.held_bytes()));
+        !tenant.slabs.empty()) {
+      spdlog::warn("told to forget {} of {}: deleting its {}", tenant.name, host,
+                   format_size(tenant.held_bytes()));
       deleted.push_back(report_on(tenant));
       ledger.drop_all(tenant);
     }
   }
   return deleted;
+}
+
+Result<std::vector<VolumeReport>> obey_release(Ledger& ledger, const SignedRelease& release) {
+  std::vector<VolumeReport> freed;
+  for (auto& [token, tenant] : ledger.tenants()) {
+    if (tenant.key != release.volume || tenant.slabs.empty()) {
+      continue;
+    }
+    if (freed.empty() && !release.is_genuine()) {
+      return failure("it relayed a release whose signature is wrong, or this host is in FIPS mode");
+    }
+    spdlog::info("{} of {} has signed a release: deleting its {}", tenant.name, tenant.host,
+                 format_size(tenant.held_bytes()));
+    freed.push_back(report_on(tenant));
+    // Its owner, if connected, must not go on counting on them.
+    for (auto& [id, slab] : tenant.slabs) {
+      ledger.set_standing(slab, Standing::kGone);
+    }
+    ledger.release_all(tenant);
+  }
+  freed.resize(std::min(freed.size(), kMaxVolumeReports));
+  return freed;
 }
 
 }  // namespace spillway

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "donor/ledger.h"
+#include "protocol/volume_key.h"
 
 namespace spillway {
 
@@ -12,10 +13,12 @@ namespace spillway {
 // If the subject's volume is one that this donor's own agent lists, there is only that.
 std::vector<VolumeReport> list_volumes_of_host(const Ledger& ledger, const Name& subject);
 
-// Deletes the volume's slabs, and returns what it deleted. That is nothing unless its lease has run
-// out. A caller on the volume's host is obeyed, and one on the donor's while all that host's
-// volumes are silent. No other is: the secret alone must not destroy a paused host's pages.
-std::vector<VolumeReport> forget_volume(Ledger& ledger, const Name& subject, const Address& caller,
-                                        const std::optional<Address>& called);
+// For the donor's own operator. Deletes the volume's slabs, and returns what it deleted. That is
+// nothing unless its lease has run out.
+std::vector<VolumeReport> forget_volume(Ledger& ledger, const Name& subject);
+
+// Frees the slabs of the volume that has signed, whoever brings its word, and returns what it
+// freed. The signature is checked only if there are any, and it fails if that is wrong.
+Result<std::vector<VolumeReport>> obey_release(Ledger& ledger, const SignedRelease& release);
 
 }  // namespace spillway

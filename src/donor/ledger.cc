@@ -47,6 +47,7 @@ void Ledger::restore() {
     owner.name = label->name.printable();
     owner.host = label->name.host_part().printable();  // It was escaped before.
     owner.volume_id = label->name.id_part();
+    owner.learn_key(label->name);
     owner.origin = label->origin;
     owner.slabs.emplace(label->id, Slab{.tenant = owner,
                                         .id = label->id,
@@ -132,7 +133,7 @@ Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms) {
 
 std::unique_ptr<DiskSlab> Ledger::reserve_disk(const Tenant& tenant, SlabId id) {
   const SlabLabel label{tenant.token, id, tenant.origin,
-                        Name::of_volume(tenant.name, tenant.host, tenant.volume_id)};
+                        Name::of_volume(tenant.name, tenant.host, tenant.volume_id, tenant.key)};
   auto disk = env_.disk.allocate_lasting(options_.slab_size, bytes_of(label));
   if (disk) {
     return *std::move(disk);

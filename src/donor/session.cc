@@ -126,6 +126,7 @@ Status Session::admit(const Hello& hello) {
       ledger_.release_all(tenant);
     }
   }
+  tenant.learn_key(claim.name);
   if (tenant.name.empty()) {
     tenant.name = claim.name.printable();
   }
@@ -243,14 +244,18 @@ Status Session::serve_owner(const Header& request, Bytes body) {
 }
 
 Status Session::serve_witness(const Header& request, Bytes body) {
-  const bool is_forget = request.kind == Kind::kFarewell && (request.flags & kFlagForget) != 0;
-  if (request.kind == Kind::kListVolumes || is_forget) {
-    return serve_operator(request, body);
+  const std::optional<Name> subject = decode<Name>(body);
+  if (request.kind == Kind::kListVolumes && subject) {
+    report_volumes(request, list_volumes_of_host(ledger_, *subject));
+  } else if (request.kind == Kind::kRelayRelease) {
+    return take_release(request, body);
+  } else if (request.kind != Kind::kFarewell) {
+    return failure("a witness sent a request that is malformed, or that only an owner may");
+  } else if (version_ == 5 && (request.flags & kFlagForget) != 0) {
+    report_volumes(request, {});  // Its command then says where to run it instead.
+  } else {
+    hear_witness(request);
   }
-  if (request.kind != Kind::kFarewell) {
-    return failure("a witness sent a request that only an owner may");
-  }
-  hear_witness(request);
   return {};
 }
 
@@ -271,18 +276,26 @@ void Session::hear_witness(const Header& request) {
   answer_farewell(request, stands);
 }
 
-Status Session::serve_operator(const Header& request, Bytes body) {
-  const std::optional<Name> subject = decode<Name>(body);
-  if (!subject) {
-    return failure("it sent a malformed request to forget a host");
+Status Session::take_release(const Header& request, Bytes body) {
+  const std::optional<SignedRelease> release = decode<SignedRelease>(body);
+  if (!release) {
+    return failure("it relayed a malformed release");
   }
-  const std::vector<VolumeReport> volumes =
-      (request.flags & kFlagForget) != 0
-          ? forget_volume(ledger_, *subject, peer(), channel_.own_address())
-          : list_volumes_of_host(ledger_, *subject);
-  channel_.send({.kind = Kind::kReply, .flags = request.flags, .request = request.request},
-                std::as_bytes(std::span(volumes)));
+  if (!host_.has_time_for_keys()) {
+    reply(request, Outcome::kNoRoom);
+    return {};
+  }
+  const Instant start = ledger_.env().clock.now();
+  const Result<std::vector<VolumeReport>> freed = obey_release(ledger_, *release);
+  host_.note_handshake(ledger_.env().clock.now() - start);
+  TRY(freed);
+  report_volumes(request, *freed);
   return {};
+}
+
+void Session::report_volumes(const Header& request, std::span<const VolumeReport> volumes) {
+  channel_.send({.kind = Kind::kReply, .flags = request.flags, .request = request.request},
+                std::as_bytes(volumes));
 }
 
 void Session::answer_farewell(const Header& request, bool ask_again) {

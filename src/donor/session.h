@@ -18,6 +18,8 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
     virtual const KeyPair& key(Suite suite) = 0;
     // Whether it may do its key exchange now. If not, the host calls admit_late() in its turn.
     virtual bool may_admit(Session& session) = 0;
+    // Whether such work is due no pause yet. Checking a signature counts as a handshake.
+    virtual bool has_time_for_keys() const = 0;
     virtual void note_handshake(Duration time_taken) = 0;
     // The session is now its tenant's; an owner's predecessor must be destroyed.
     virtual void on_admitted(Session& session, Owner* superseded) = 0;
@@ -68,7 +70,8 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   Status serve_owner(const Header& request, Bytes body);
   Status serve_witness(const Header& request, Bytes body);
   void hear_witness(const Header& request);
-  Status serve_operator(const Header& request, Bytes body);
+  Status take_release(const Header& request, Bytes body);
+  void report_volumes(const Header& request, std::span<const VolumeReport> volumes);
   void answer_farewell(const Header& request, bool ask_again);
   void finish_write(const Header& request);
   Load load() const;

@@ -33,6 +33,7 @@ struct Tenant {
   std::string name;
   std::string host;  // Escaped.
   VolumeId volume_id{};
+  PublicKey key{};  // As named by whoever had the token. A borrower of version 5 names none.
   std::map<SlabId, Slab> slabs;
   Owner* owner = nullptr;  // None while the volume is not connected.
   uint32_t epoch = 0;
@@ -47,6 +48,9 @@ struct Tenant {
   Duration need_left{};  // For this long it counts as in need of room.
   bool at_share = false;
 
+  void learn_key(const Name& names) {
+    key = names.key_part() != PublicKey{} ? names.key_part() : key;
+  }
   void hear_owner() {
     silence = {};
     is_death_attested = false;

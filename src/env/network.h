@@ -74,10 +74,6 @@ class Network {
   // Returns at once. A failure to connect shows later, as the result of receive().
   virtual std::unique_ptr<Stream> connect(const Address& address) = 0;
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address, Acceptor accept) = 0;
-  // Whether this host's own calls to one address would come from the other, whatever its port.
-  virtual bool calls_from(const Address& /*caller*/, const Address& /*called*/) const {
-    return false;
-  }
 };
 
 }  // namespace spillway

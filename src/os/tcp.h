@@ -58,9 +58,6 @@ class TcpNetwork final : public Network {
 
   std::unique_ptr<Stream> connect(const Address& address) override;
   Result<std::unique_ptr<Listener>> listen(const Address& address, Acceptor accept) override;
-  bool calls_from(const Address& caller, const Address& called) const override {
-    return own_address_towards(called) == Address{caller.ip}.to_string();
-  }
 
  private:
   EventLoop& loop_;

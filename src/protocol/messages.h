@@ -14,6 +14,7 @@
 #include "base/bytes.h"
 #include "env/address.h"
 #include "env/disk.h"
+#include "protocol/signing.h"
 
 namespace spillway {
 
@@ -36,7 +37,8 @@ enum class Kind : uint8_t {
   kFarewell,  // Releases every slab.
   kUnpark,    // Brings a parked slab back to memory. The reply has a Load.
   // From a witness, and not about its own token. Each reply has VolumeReports.
-  kListVolumes,  // Has a Name::of_volume(). Lists the volumes of that host.
+  kListVolumes,   // Has a Name::of_volume(). Lists the volumes of that host.
+  kRelayRelease,  // Has a SignedRelease. Lists what it has released. kNoRoom means: ask again.
 
   // From the donor.
   kWelcome = 64,  // The first frame. Has a Welcome, then a SlabReport for each slab of the volume.
@@ -99,10 +101,13 @@ struct Name {
 
   static Name from(std::string_view source);
   // A volume's name, its host's and its id, by which whoever watches the donors finds it. The host
-  // gets up to half of the room; a longer one ends in a hash of the whole.
-  static Name of_volume(std::string_view volume, std::string_view host, VolumeId id = {});
+  // gets up to half of the room; a longer one ends in a hash of the whole. The volume's key, if
+  // given, takes its room from the volume's name, where version 5 does not look for anything.
+  static Name of_volume(std::string_view volume, std::string_view host, VolumeId id = {},
+                        const PublicKey& key = {});
   Name host_part() const;
   VolumeId id_part() const;
+  PublicKey key_part() const;
   // Anything that could upset a terminal or a log becomes '?'.
   std::string printable() const;
   // As harmless, but different names stay different. Hosts and racks are told apart by this.

@@ -5,6 +5,7 @@
 
 #include "env/environment.h"
 #include "protocol/handshake.h"
+#include "protocol/volume_key.h"
 #include "volume/donor_speed.h"
 #include "volume/hurry.h"
 #include "volume/options.h"
@@ -68,6 +69,7 @@ class Context {
   VolumeOptions options;
   VolumeState state;
   const VolumeCredential credential = state.constants().credential;
+  const SigningKey key = volume_key_for(credential);
   SlabIds slab_ids{state.counters().last_slab_id};
   Racks racks{options};
   DonorSpeed::Others speeds;

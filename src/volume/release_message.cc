@@ -21,7 +21,7 @@ class Messenger final : private Call::Caller {
         claim_{.token = token_for(credential, donor),
                .epoch = kLastEpoch,
                .role = report.death == Death::kKnown ? Role::kOwner : Role::kWitness,
-               .name = Name::from("a release message")},
+               .name = Name::of_volume("a release message", "", {}, report.key)},
         report_(report),
         donor_(donor),
         delivered_(std::move(delivered)),

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "env/environment.h"
+#include "protocol/signing.h"
 #include "volume/options.h"
 
 namespace spillway {
@@ -23,6 +24,8 @@ struct DeathReport {
   uint32_t id = 0;
   // If one of these answers in another's place, it is wanted again. It must outlast the message.
   const std::vector<Candidate>* peers = nullptr;
+  // For donors that keep the slabs, and have yet to learn whose signature may release them.
+  PublicKey key{};
 };
 
 // Tells donors that a volume is dead.

@@ -6,6 +6,7 @@ import socket
 import struct
 from collections import namedtuple
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers import Cipher, modes
 from cryptography.hazmat.primitives.ciphers.algorithms import AES
@@ -13,7 +14,7 @@ from cryptography.hazmat.primitives.cmac import CMAC
 from cryptography.hazmat.primitives.poly1305 import Poly1305
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-PING, LEASE, RELEASE, KEEP, WRITE, READ, FAREWELL, UNPARK, LIST_VOLUMES = range(1, 10)
+PING, LEASE, RELEASE, KEEP, WRITE, READ, FAREWELL, UNPARK, LIST_VOLUMES, RELAY_RELEASE = range(1, 11)
 WELCOME, NOTICE, REPLY = range(64, 67)
 DONE, NO_ROOM, OUTDATED, NO_SUCH_SLAB = range(4)
 OWNER, WITNESS = 1, 3
@@ -39,6 +40,14 @@ def derive(key, label, *parts):
 
 def public_half(key):
     return key.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)
+
+
+def volume_key(credential):
+    return Ed25519PrivateKey.from_private_bytes(derive(credential, "signing key"))
+
+
+def signed_release(key):
+    return public_half(key) + key.sign(b"release volume\0")
 
 
 def session_secret(root, key, other):

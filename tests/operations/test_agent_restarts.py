@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import MIB, network, process, wait_until, wire
+from harness import MIB, network, process, wait_until
 from harness.checks import assert_same, needs_root
 from harness.repeat import Repeat
 
@@ -346,33 +346,3 @@ def test_a_release_message_outlives_the_agent_that_began_it(cluster, start_devic
     assert cluster[1].lent_bytes() > 0
     cluster[0].restart()
     wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)
-
-
-def test_a_release_message_is_sent_to_a_donor_of_the_last_protocol(cluster, start_device):
-    device = start_device(cluster[0], SIZE)
-    device.fill()
-    status = cluster[1].status()
-    ip, port = status["listen"].split(":")
-    secret = (cluster.directory / "secret").read_bytes().strip()
-    [record] = wait_until(lambda: records_on_disk(cluster[0]), "the record is on the disk")
-    dialled = socket.inet_pton(socket.AF_INET6, f"::ffff:{ip}") + int(port).to_bytes(2, "little")
-    token = wire.derive(bytes(json.loads(record.read_text())["credential"]), "token", dialled)
-    cluster[0].kill()
-    device.kill()
-    cluster[1].kill()
-    with socket.create_server((ip, int(port))) as old_donor:
-        old_donor.settimeout(SOON)
-        cluster[0].restart()
-        with old_donor.accept()[0] as call:
-            call.settimeout(SOON)
-            challenge = b"spillway" + (4).to_bytes(4, "little") + bytes(16)
-            call.sendall(challenge)
-            line = wire.Line(call)
-            nonce, claim, proof = line.take(16), line.take(wire.CLAIM.size), line.take(32)
-            root = wire.derive(secret, "connection", challenge, nonce)
-            assert proof == wire.derive(root, "proof", claim)
-            mask = wire.derive(root, "mask")
-            assert bytes(a ^ b for a, b in zip(claim, mask)) == token
-            line.secure(root, "donor", "borrower")
-            line.send(wire.WELCOME, body=bytes(256))
-            assert line.receive().kind == wire.FAREWELL

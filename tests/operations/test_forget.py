@@ -1,14 +1,16 @@
 """`spillway forget` frees the slabs of a host that is gone, and of no other."""
 
+import json
 import re
 import shutil
 import signal
+import socket
 import struct
 
 import pytest
 
 from harness import MIB, wait_until, wire
-from harness.checks import KnownFailure, assert_same, known_failure_if
+from harness.checks import assert_same
 from harness.reboot import PROMISED, await_record, cut_power, held_bytes
 
 SIZE = 8 * MIB
@@ -40,11 +42,14 @@ def bytes_on_disk(host):
 
 
 @pytest.mark.parametrize("cluster", [{}, {"park_limit": 0}], ids=["disks", "no_disks"], indirect=True)
-def test_one_command_frees_a_lost_hosts_slabs_everywhere(cluster, start_device):
+def test_it_frees_a_lost_hosts_slabs_where_it_runs_and_names_the_other_donors(cluster, start_device):
     lose_the_first_host(cluster, start_device)
     bystander = start_device(cluster[1], SIZE)
     data = bystander.fill()
-    said = cluster[1].command("forget", "host0").stdout
+    first = cluster[1].command("forget", "host0", check=False)
+    assert first.returncode == 1 and "`spillway forget host0` on host2" in first.stderr
+    assert cluster[2].status()["dropped_bytes"] == 0
+    said = first.stdout + cluster[2].command("forget", "host0").stdout
     for donor in cluster[1:]:
         status = donor.status()
         assert status["dropped_bytes"] >= SIZE
@@ -63,7 +68,7 @@ def test_it_names_the_donors_that_do_not_answer(cluster, start_device):
     assert "host1 freed" in result.stdout and f"{absent} did not answer" in result.stderr
     cluster[2].restart(keep_slabs=True)
     await_silence(cluster)
-    assert "host2 freed" in cluster[1].command("forget", "host0").stdout
+    assert "host2 freed" in cluster[2].command("forget", "host0").stdout
     assert held_bytes(cluster) == 0
 
 
@@ -71,7 +76,8 @@ def test_it_refuses_a_host_with_a_volume_that_talks(cleanup, cluster, start_devi
     talking, paused = start_device(cluster[0], SIZE), start_device(cluster[0], SIZE)
     talking.fill()
     data = paused.fill()
-    ids = [borrower["volume_id"] for borrower in cluster[0].status()["borrowers"]]
+    [talking_id] = [borrower["volume_id"] % 2**64 for borrower in cluster[0].status()["borrowers"]
+                    if borrower["pid"] == talking.process.pid]
     cluster[0].kill()
     paused.process.send_signal(signal.SIGSTOP)
     cleanup.callback(paused.process.send_signal, signal.SIGCONT)
@@ -79,14 +85,12 @@ def test_it_refuses_a_host_with_a_volume_that_talks(cleanup, cluster, start_devi
     result = cluster[1].command("forget", "host0", check=False)
     assert result.returncode == 1 and "still talking to host" in result.stderr
 
-    # Nor do the donors rely on the command for that.
-    secret = (cluster.directory / "secret").read_bytes().strip()
+    # Nor do the donors rely on the command to spare the volume that talks.
     for donor in cluster[1:]:
-        caller = wire.Caller(donor, secret, "127.0.0.3", role=wire.WITNESS)
-        cleanup.callback(caller.socket.close)
-        for volume in ids:
-            caller.send(wire.FAREWELL, flags=wire.FORGET, body=struct.pack("<120sq", b"\0host0", volume))
-            assert caller.receive().body == b""
+        line = cleanup.enter_context(socket.socket(socket.AF_UNIX))
+        line.connect(str(donor.socket))
+        line.sendall(json.dumps({"type": "forget", "host": "host0", "volumes": [talking_id]}).encode() + b"\n")
+        assert json.loads(line.makefile().readline()) == {"type": "forgotten", "deleted": [], "releases": []}
     paused.process.send_signal(signal.SIGCONT)
     assert_same(paused.read(), data)
 
@@ -106,7 +110,6 @@ def test_on_a_host_that_has_rebooted_it_spares_the_living(cleanup, cluster, star
     wait_until(lambda: all(host.status()["retained_bytes"] and not host.lent_bytes()
                            for host in cluster[1:]), "both are parked", seconds=PROMISED)
     assert "its agent answers" in cluster[1].command("forget", "host0", check=False).stderr
-    assert "this is host1" in cluster[1].command("forget", "--dead-only", "host0", check=False).stderr
     cluster[0].command("forget", "--dead-only", "host0")
     assert [host.status()["retained_bytes"] for host in cluster[1:]] == [0, 0]
     paused.process.send_signal(signal.SIGCONT)
@@ -129,7 +132,10 @@ def test_it_frees_what_a_rolled_back_disk_has_brought_back(cluster, start_device
     cluster[1].restart(keep_slabs=True)
     wait_until(lambda: cluster[1].status()["leases_expired"], "the lease has run out")
     assert held_bytes(cluster) >= SIZE
-    cluster[0].command("forget", "--dead-only", "host0")
+    # The host has lost the volume's key with its record, so it takes the donor's operator.
+    result = cluster[0].command("forget", "--dead-only", "host0", check=False)
+    assert "`spillway forget --dead-only host0` on host1" in result.stderr
+    cluster[1].command("forget", "--dead-only", "host0")
     assert held_bytes(cluster) == 0
 
 
@@ -171,8 +177,8 @@ def is_obeyed(cleanup, cluster, paused_device):
     secret = (cluster.directory / "secret").read_bytes().strip()
     [borrower] = cluster[0].status()["borrowers"]
 
-    def tell(donor, source):
-        caller = wire.Caller(donor, secret, source, role=wire.WITNESS)
+    def tell(donor, source, version):
+        caller = wire.Caller(donor, secret, source, role=wire.WITNESS, version=version)
         cleanup.callback(caller.socket.close)
         caller.send(wire.FAREWELL, flags=wire.FORGET,
                     body=struct.pack("<120sq", b"\0host0", borrower["volume_id"]))
@@ -181,16 +187,20 @@ def is_obeyed(cleanup, cluster, paused_device):
     return tell
 
 
-def test_another_hosts_secret_deletes_nothing(cluster, paused_device, is_obeyed):
-    assert not any([is_obeyed(donor, "127.254.0.1") for donor in cluster[1:]])
-    assert is_obeyed(cluster[1], wire.address_of(cluster[1].status()["listen"])[0])
+def test_the_secret_deletes_nothing_from_any_address(cluster, paused_device, is_obeyed):
+    """Not from a third host's, nor the volume's, as behind one NAT, nor the donor's own."""
+    for donor in cluster[1:]:
+        for source in "127.254.0.1", "127.0.0.1", wire.address_of(donor.status()["listen"])[0]:
+            assert not any(is_obeyed(donor, source, version) for version in (5, 6)), source
     paused_device()
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 814: hosts behind one NAT count as one")
-def test_nor_does_one_that_shares_the_volumes_address(cluster, is_obeyed, start_device):
-    start_device(cluster[0], SIZE).fill()  # Or that address would be obeyed as the donor's own.
-    known_failure_if(is_obeyed(cluster[1], "127.0.0.1"))
+def test_on_a_donor_it_spares_what_the_hosts_agent_lists_and_needs_that_agent(cluster, paused_device):
+    assert "No donor" in cluster[1].command("forget", "--dead-only", "host0").stdout
+    cluster[0].kill()
+    result = cluster[1].command("forget", "--dead-only", "host0", check=False)
+    assert result.returncode == 1 and "only the agent of host0 knows" in result.stderr
+    paused_device()
 
 
 def test_it_spares_the_volumes_of_a_host_that_has_been_renamed(cluster, paused_device):

@@ -92,11 +92,11 @@ def forgetting(rig):
             forget(*words)
         rig.saw("F23", "what is kept of a silent host", held_for(dead, [near, far]), ">", 16 * M - 1)
         with far.paused():
-            answer = forget(gone.name)
+            answer = near.command("forget", gone.name)
         named = far.ip in answer.stdout + answer.stderr
         rig.saw("M11", "`forget` names a donor that is silent", named, "==", True)
         rig.saw("M11", "what a donor that answered still holds", held_for(dead, [near]), "==", 0)
-        forget(gone.name)
+        far.command("forget", gone.name)
         rig.saw("M11", "what is held after a second `forget`", held_for(dead, [near, far]), "==", 0)
     rig.settle()
 

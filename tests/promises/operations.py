@@ -103,12 +103,12 @@ def changed_settings(rig):
 
 
 def other_protocols(rig):
-    """Two peers greet with an older and a newer protocol."""
+    """Two peers greet with protocols that are too old and too new."""
     rig.trying("M7")
     home, _ = rig.cluster([0, 1, 2])
     version = home.status()["protocol"]
     strangers = {
-        version + step: socket.create_server((f"127.2.0.{2 + step}", 7460)) for step in (-1, 1)
+        version + step: socket.create_server((f"127.2.0.{2 + step}", 7460)) for step in (-2, 1)
     }
     more = "".join(f', {{address = "{s.getsockname()[0]}:7460"}}' for s in strangers.values())
     home.reconfigure(home.peers + more)

@@ -39,17 +39,16 @@ def test_a_donor_with_no_disk_gets_its_memory_back_from_a_paused_borrower(start_
     assert answer.returncode == 0
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 814: hosts behind one NAT count as one")
 def test_a_caller_at_a_paused_volumes_address_deletes_nothing(cleanup, start_cluster, pause_a_device):
     cluster = start_cluster(hosts=3, slab="4M", lease_seconds=3)
     check = pause_a_device(cluster[0])
     home, donor = cluster[0].status(), cluster[1]
     wait_until(lambda: donor.status()["leases_expired"], "its lease runs out")
     secret = (cluster.directory / "secret").read_bytes().strip()
-    caller = wire.Caller(donor, secret, "127.0.0.1", role=wire.WITNESS)
+    caller = wire.Caller(donor, secret, "127.0.0.1", role=wire.WITNESS, version=5)
     cleanup.callback(caller.socket.close)
     caller.send(wire.FAREWELL, flags=wire.FORGET,
                 body=struct.pack("<120sq", b"\0host0", home["borrowers"][0]["volume_id"]))
     is_obeyed = caller.receive().body != b""
     check()
-    known_failure_if(is_obeyed)
+    assert not is_obeyed

@@ -32,6 +32,7 @@ class OlderDonor:
         self._owner = None
         self.slabs = {}
         self.parked = set()
+        self.unparked = 0
         self.served = collections.Counter()
         self.not_understood = []
         threading.Thread(target=self._accept, daemon=True).start()
@@ -81,11 +82,13 @@ class OlderDonor:
             self.slabs[frame.slab] = bytearray(MIB)
         elif frame.kind == wire.RELEASE:
             self.slabs.pop(frame.slab, None)
+            self.parked.discard(frame.slab)
         elif frame.kind == wire.FAREWELL:
             self.slabs.clear()
         elif frame.kind == wire.KEEP and frame.flags & wire.UNPARKING:
             if frame.slab in self.parked:
                 self.parked.remove(frame.slab)
+                self.unparked += 1
                 line.send(wire.NOTICE, body=REPORT.pack(frame.slab, wire.LENT))
             return load, b""
         elif frame.kind not in (wire.PING, wire.KEEP):
@@ -101,7 +104,8 @@ def test_a_volume_uses_an_older_donor_beside_a_newer_one(cleanup, cluster, secre
     assert len(older.slabs) >= 4 and cluster[1].lent_bytes() >= 4 * MIB
 
     older.park()
-    wait_until(lambda: not older.parked, "it has asked for every slab to be unparked", seconds=30)
+    wait_until(lambda: not older.parked, "no slab is parked", seconds=30)
+    assert older.unparked > 0
     cluster[1].kill()
     assert_same(device.read(), data)
     assert older.served[wire.READ] > 0
