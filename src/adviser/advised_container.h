@@ -80,6 +80,7 @@ class AdvisedContainer {
   void notice_owners_limit();
   uint64_t least_swap_max() const;
   Status apply_settings();
+  void choose_to_keep_owners_limit();
   uint64_t wanted_limit() const;
   void apply_limit();
   void note_imposed(uint64_t limit);

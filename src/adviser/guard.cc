@@ -270,7 +270,8 @@ bool Guard::has_owners_limit(const Ward& ward) {
   const std::optional<Record> record = load_record(ward.cgroup.folder());
   return limit && record &&
          (is_owners_limit(*record, *limit) ||
-          *limit < killing_limit_for(record->configured, total_limit(*record)));
+          (!record->keeps_owners_limit &&
+           *limit < killing_limit_for(record->configured, total_limit(*record))));
 }
 
 // With no adviser to raise the limit, a busy container could die before the write has been undone.

@@ -30,6 +30,11 @@ struct Allowance {
 // How far above the total the kernel itself stops a container. That is for while no agent runs.
 uint64_t backstop_for(uint64_t total);
 
+// Whether a container with this limit, that uses `kept`, is safe for now with cgroup v2's
+// memory.max at the limit itself. One whose memory.max `is_raised` must have shrunk well below the
+// limit.
+bool is_safe_at_own_limit(uint64_t limit, uint64_t kept, bool is_raised);
+
 struct Observation {
   Instant now;
   Charges charges;

@@ -35,9 +35,9 @@ namespace adviser {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, agent, cgroup, name, pod, termination_log,
                                                 supervisor, sizes, swap_quota, original, configured,
-                                                imposed, imposed_before, loan, may_be_frozen,
-                                                is_frozen_for_loan, size_at_shortage, is_let_go,
-                                                stats, kill_reason, killed_past_total)
+                                                imposed, imposed_before, keeps_owners_limit, loan,
+                                                may_be_frozen, is_frozen_for_loan, size_at_shortage,
+                                                is_let_go, stats, kill_reason, killed_past_total)
 
 namespace {
 

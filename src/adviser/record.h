@@ -31,6 +31,7 @@ struct Record {
   // The limit that the adviser is writing, and the one before. Any other is the owner's.
   uint64_t imposed = 0;
   uint64_t imposed_before = 0;
+  bool keeps_owners_limit = false;  // The adviser does not mean to raise memory.max for now.
   uint64_t loan = 0;
   bool may_be_frozen = false;       // By a GrowthBrake.
   bool is_frozen_for_loan = false;  // And for nothing else. That ends with the agent.

@@ -45,6 +45,15 @@ TEST(AdviserPolicy, LeavesAContainerThatFitsAlone) {
   EXPECT_GE(advice.next_look, 10ms);
 }
 
+TEST(AdviserPolicy, LeavesMemoryMaxAloneUntilTheLimitIsNear) {
+  EXPECT_TRUE(is_safe_at_own_limit(200 * kMiB, 149 * kMiB, /*is_raised=*/false));
+  EXPECT_FALSE(is_safe_at_own_limit(200 * kMiB, 151 * kMiB, /*is_raised=*/false));
+  EXPECT_FALSE(is_safe_at_own_limit(200 * kMiB, 101 * kMiB, /*is_raised=*/true));
+  EXPECT_TRUE(is_safe_at_own_limit(200 * kMiB, 99 * kMiB, /*is_raised=*/true));
+  EXPECT_TRUE(is_safe_at_own_limit(8 * kGiB, 8 * kGiB - 257 * kMiB, /*is_raised=*/false));
+  EXPECT_FALSE(is_safe_at_own_limit(63 * kMiB, 0, /*is_raised=*/false));
+}
+
 TEST(AdviserPolicy, HeadroomFollowsDemandAndIsBounded) {
   Watched watched(1);
   watched.hold(Watched::kLimit - 4 * kMiB, 512 * kMiB);
