@@ -7,6 +7,7 @@ SIGBUS_STATUS=135
 
 on() { spillway "$2" --agent "$CLUSTER/$1/agent.sock" ${3:+"$3"}; }
 figures() { on "$1" status --json | sed -n "s/.*\"$2\": \([0-9]*\).*/\1/p"; }
+lent_by() { figures "$1" lent_bytes | head -n 1; }
 is_zero() { [ "$(figures "$@" | sort -u)" = 0 ]; }
 
 # start_puppet NAME: it checks and rewrites twice its limit, until it is told to stop.
@@ -53,7 +54,7 @@ while_the_host_is_paused() {
 }
 
 await_nothing_lent() {
-  for host in $DONORS; do await '[ "$(figures "$host" lent_bytes | head -n 1)" = 0 ]'; done
+  for host in $DONORS; do await '[ "$(lent_by "$host")" = 0 ]'; done
 }
 
 # An emulated donor may miss the deadline, to which the audit's devices hold a real one.
@@ -90,13 +91,18 @@ restart_empty() {
   done
 }
 
-# Four of the five donors die while pages move, so some pages keep a copy and some have none.
+donors_by_load() {
+  for host in $DONORS; do echo "$(lent_by "$host") $host"; done | sort -n | cut -d ' ' -f 2
+}
+
+# All but the emptiest donor die while pages move. That one cannot have a copy of every page.
 lost_pages_are_never_wrong_ones() {
   say "the swap is made anew"
   spillway swap off # The next areas start with nothing on local disk.
   start_puppet victim
   say "many donors die"
-  restart_empty host1 host2 host3 host4
+  # shellcheck disable=SC2046 # A list of names.
+  restart_empty $(donors_by_load | tail -n +2)
   finish_puppet victim $SIGBUS_STATUS
   ! is_zero host0 pages_lost || fail "the status owns up to no loss"
   say "a later program has all its pages"

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from bench.catalog import WORKLOADS
 from bench.reference import run_reference
-from harness import MIB
+from harness import MIB, machine_swap
 from harness.container import Container
 from harness.puppet import PROGRAMS, PUPPET
 
@@ -102,6 +102,7 @@ class ProgramLoop:
     def __init__(self, program, host, wrapper, seed, record):
         self.host = host
         self.container = None
+        self.swap_writes_by_last_paging = machine_swap.pages_written()  # The whole machine's count.
         self._record = record
         self._stopping = False
         self._thread = threading.Thread(
@@ -135,6 +136,8 @@ class ProgramLoop:
                 output, _ = self.container.process.communicate(job.script, PATIENCE_SECONDS)
                 status = self.container.process.returncode
             log, report = self.container.log(), self.container.report()
+        if report.get("paged_out_bytes") != 0:
+            self.swap_writes_by_last_paging = machine_swap.pages_written()
         if "Start one with" in log and not output:
             self._record.refusals.append(Refusal(self.host.name, began, time.monotonic(), log))
             return time.sleep(0.1)

@@ -8,7 +8,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import MIB, Cluster, Device, machine_swap, process, throttle, wait_until
+from harness import MIB, PAGE, Cluster, Device, machine_swap, process, throttle, wait_until
 
 from .network import Network
 from .record import Account, Outage, Reclaim, Recovery, Release
@@ -55,6 +55,7 @@ class Stage:
         self.local_lender = self.hosts[-1] if local_loans else None
         if local_loans:
             self.local_lender.configure(lend_locally=LOCAL_LOANS)
+        self.paging_host = self.local_lender or self.hosts[len(PROTECTIONS)]  # A machine has one swap.
         self.network = Network(self.cluster.hosts)
         self._idle_bytes = {}
         at_once(self.start, self.cluster.hosts)
@@ -191,9 +192,24 @@ class Stage:
         self._await_release(cause, lambda: not any(map(is_held, self.hosts)))
 
     def await_release_of_all(self, cause):
-        self._await_release(cause, lambda: all(
-            self._kept_bytes(host) <= AGENT_OVERHEAD and host.lent_bytes() == 0
-            for host in self.hosts))
+        """A machine that reclaims idle memory, as by DAMON, puts other programs' pages into any swap.
+
+        Donors are right to keep those. So once nothing else is left, they are brought home.
+        """
+        def is_released():
+            if self.loops and self._swap_has_only_strangers():
+                print(f"The swap has only other programs' pages: {machine_swap.areas()}")
+                machine_swap.turn_off()
+            return all(self._kept_bytes(host) <= AGENT_OVERHEAD and host.lent_bytes() == 0
+                       for host in self.hosts)
+
+        self._await_release(cause, is_released)
+
+    def _swap_has_only_strangers(self):
+        """What the kernel has written since the last of our programs paged is somebody else's."""
+        stored = self.paging_host.borrowed("stored_bytes")
+        ours = max(loop.swap_writes_by_last_paging for loop in self.loops)
+        return 0 < stored <= PAGE * (machine_swap.pages_written() - ours)
 
     def _await_release(self, cause, condition):
         release = Release(cause, time.monotonic(), seconds_until(condition))

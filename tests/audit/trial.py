@@ -32,12 +32,12 @@ def cut_power_to_a_borrower(stage):
 
 
 def start_programs(stage, seed, chosen):
-    """They are all on one host, since a machine has one swap."""
-    host = stage.local_lender or stage.hosts[len(stage.devices)]
+    host = stage.paging_host
     wrapper = stage.network.wrapper(host)
     stage.loops += [programs.ProgramLoop(program, host, wrapper, 1000 * seed, stage.record)
                     for program in chosen]
-    wait_until(lambda: any(machine_swap.areas().values()), "pages are in swap")
+    wait_until(lambda: any(each["swapped_bytes"] or each["loan_used_bytes"]
+                           for each in host.status()["containers"]), "a program is past its limit")
 
 
 def strike(stage, episode, seed):
