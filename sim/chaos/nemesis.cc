@@ -53,6 +53,9 @@ void Nemesis::destroy(Host& host, bool by_power) {
   // Its disk may come back empty, or without some of what was written to it.
   if (auto& left = host.machine.disk().left; random_.chance(0.4)) {
     left.clear();
+    if (host.index % 2 == 0) {  // The others lose their slabs, but not their key.
+      host.options.host_secret = derive(host.options.host_secret.value(), "another", {});
+    }
   } else if (by_power) {
     for (SimulatedDisk::Left& slab : left) {
       std::ranges::fill(std::span(slab.contents).subspan(random_.below(slab.contents.size())),

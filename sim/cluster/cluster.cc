@@ -23,6 +23,7 @@ Cluster::Cluster(World& world, const Options& options)
     }
     host.options.listen = host.machine.address(kPort);
     host.options.secrets = {kSecret};
+    host.options.host_secret = Digest{};
     start_agent(host);
     everyone->push_back(candidate_for(host));
   }

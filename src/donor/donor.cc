@@ -27,11 +27,18 @@ constexpr Duration kHandshakeSlice = 4ms;
 constexpr Duration kParkingStep = 5ms;
 constexpr Duration kLoadingStep = 20ms;
 
+HostProof prove_host(const DonorOptions& options, const KeyPair& key) {
+  return options.host_secret
+             ? HostProof::by(host_key_for(*options.host_secret, options.site.host), key.public_key)
+             : HostProof{};
+}
+
 class LeasingDonor final : public Donor, private Session::Host {
  public:
   LeasingDonor(const Environment& env, DonorOptions options)
       : clock_(env.clock),
         key_(env.random.draw<Digest>()),
+        host_proof_(prove_host(options, key_)),
         ledger_(env, std::move(options), [this] { writes_->wake(); }),
         writes_(
             std::make_unique<WriteToMemory>(ledger_, [this] { reclaimer_.review_standings(); })),
@@ -166,6 +173,8 @@ class LeasingDonor final : public Donor, private Session::Host {
     return *approved_key_;
   }
 
+  const HostProof& host_proof() const override { return host_proof_; }
+
   bool has_time_for_keys() const override { return handshake_time_ < kHandshakeSlice; }
 
   bool may_admit(Session& session) override {
@@ -298,6 +307,7 @@ class LeasingDonor final : public Donor, private Session::Host {
 
   Clock& clock_;
   KeyPair key_;
+  HostProof host_proof_;
   std::optional<KeyPair> approved_key_;
   Ledger ledger_;
   std::unique_ptr<WritePolicy> writes_;

@@ -15,6 +15,9 @@ struct DonorOptions {
   Site site;
   Address listen;
   ClusterSecrets secrets;
+  // For the host's key. It should last as long as the disk. Without it, only the name tells hosts
+  // apart.
+  std::optional<Digest> host_secret;
   uint64_t slab_size = kDefaultSlabSize;
   uint64_t offer = 0;  // The most to lend.
   // The most that one volume may hold, parked or not. This and `host_limit` keep room for others;

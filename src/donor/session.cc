@@ -144,6 +144,10 @@ Status Session::admit(const Hello& hello) {
 void Session::welcome() {
   const Welcome welcome = Welcome::from(ledger_.options().site);
   std::vector<std::byte> body(bytes_of(welcome).begin(), bytes_of(welcome).end());
+  if (version_ > 5) {
+    const HostProof proof = suite_ == Suite::kStandard ? host_.host_proof() : HostProof{};
+    body.insert(body.end(), bytes_of(proof).begin(), bytes_of(proof).end());
+  }
   if (is_owner()) {
     for (const auto& [id, slab] : tenant_->slabs) {
       const SlabReport report{id, slab.standing};

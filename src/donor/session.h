@@ -16,6 +16,8 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   class Host {
    public:
     virtual const KeyPair& key(Suite suite) = 0;
+    // For the key of the standard suite.
+    virtual const HostProof& host_proof() const = 0;
     // Whether it may do its key exchange now. If not, the host calls admit_late() in its turn.
     virtual bool may_admit(Session& session) = 0;
     // Whether such work is due no pause yet. Checking a signature counts as a handshake.

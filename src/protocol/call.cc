@@ -85,14 +85,26 @@ Status Call::on_frame(const Header& header, Bytes body) {
 }
 
 Status Call::take_welcome(Bytes body) {
-  const auto welcome = decode<Welcome>(body.first(std::min(body.size(), sizeof(Welcome))));
+  const size_t proof_size = version() == 5 ? 0 : sizeof(HostProof);
   std::vector<SlabReport> slabs;
-  if (!welcome || !decode_list(body.subspan(sizeof(Welcome)), slabs) ||
+  if (body.size() < sizeof(Welcome) + proof_size ||
+      !decode_list(body.subspan(sizeof(Welcome) + proof_size), slabs) ||
       !std::ranges::all_of(slabs, is_valid)) {
     return failure("it sent a malformed welcome");
   }
   welcome_ = true;
-  return caller_.on_welcome(welcome->site(), slabs);
+  host_proof_ = decode<HostProof>(body.subspan(sizeof(Welcome), proof_size)).value_or(HostProof{});
+  return caller_.on_welcome(decode<Welcome>(body.first(sizeof(Welcome))).value().site(), slabs);
+}
+
+Result<PublicKey> Call::host_key() const {
+  if (host_proof_.host == PublicKey{} || suite_ == Suite::kApproved) {
+    return PublicKey{};
+  }
+  if (!host_proof_.vouches_for(donor_key_)) {
+    return failure("it claims a host's key that it does not have");
+  }
+  return host_proof_.host;
 }
 
 }  // namespace spillway

@@ -45,6 +45,9 @@ class Call final : private Channel::Receiver {
   Suite suite() const { return suite_; }
   // The same in all calls to one run of one donor, at whichever of its addresses.
   const Digest& donor_key() const { return donor_key_; }
+  // The key of the donor's host, or zero if it has none or this call cannot check one. It checks a
+  // signature each time, so ask only where that matters. Fails if the donor claims another's key.
+  Result<PublicKey> host_key() const;
   // Whether the donor has said that it took the call at this address.
   bool has_reached(const Address& address) const { return donors_mark_ == mark_of(address); }
   bool donor_named_its_address() const { return donors_mark_ != 0; }
@@ -66,6 +69,7 @@ class Call final : private Channel::Receiver {
   Caller& caller_;
   Suite suite_ = Suite::kStandard;
   Digest donor_key_{};
+  HostProof host_proof_{};
   uint64_t donors_mark_ = 0;
   bool greeted_ = false;
   bool welcome_ = false;

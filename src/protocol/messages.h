@@ -14,7 +14,7 @@
 #include "base/bytes.h"
 #include "env/address.h"
 #include "env/disk.h"
-#include "protocol/signing.h"
+#include "protocol/host_key.h"
 
 namespace spillway {
 
@@ -41,7 +41,7 @@ enum class Kind : uint8_t {
   kRelayRelease,  // Has a SignedRelease. Lists what it has released. kNoRoom means: ask again.
 
   // From the donor.
-  kWelcome = 64,  // The first frame. Has a Welcome, then a SlabReport for each slab of the volume.
+  kWelcome = 64,  // The first frame. Has a Welcome, a HostProof and a SlabReport for each slab.
   kNotice,        // Has a SlabReport.
   kReply,
 };
@@ -150,7 +150,8 @@ struct LeaseTerms {
 };
 
 constexpr size_t kMaxRequestBodySize = kMaxExtents * sizeof(Extent);
-constexpr size_t kMaxWelcomeSize = sizeof(Welcome) + kMaxSlabsPerTenant * sizeof(SlabReport);
+constexpr size_t kMaxWelcomeSize =
+    sizeof(Welcome) + sizeof(HostProof) + kMaxSlabsPerTenant * sizeof(SlabReport);
 
 template <Plain T>
 std::optional<T> decode(Bytes bytes) {

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "volume/misrouting.h"
-
 namespace spillway {
 namespace {
 
@@ -152,6 +150,13 @@ bool DonorLink::save_record() {
   if (is_recorded_) {
     return true;
   }
+  const Result<PublicKey> key = has_leased_ ? host_key_ : call_->host_key();
+  if (!key) {
+    spdlog::warn("{} is unusable: {}", describe(), key.error().message);
+    distrust();
+    return false;
+  }
+  host_key_ = *key;
   const Status saved = context_.state.save_donor(address_, record());
   if (!saved) {
     spdlog::error("{} cannot be recorded: {}", describe(), saved.error().message);
@@ -159,28 +164,45 @@ bool DonorLink::save_record() {
   return is_recorded_ = static_cast<bool>(saved);
 }
 
+DonorRecord DonorLink::record() const {
+  DonorRecord donor{.site = site_, .suite = suite_, .host_key = host_key_};
+  for (const auto& [slab, entry] : displaced_) {
+    donor.displaced[slab] = entry.lender;
+  }
+  return donor;
+}
+
 void DonorLink::restore(const DonorRecord& donor) {
   site_ = donor.site;
   suite_ = donor.suite;
+  host_key_ = donor.host_key;
+  for (const auto& [slab, lender] : donor.displaced) {
+    displaced_[slab] = {lender};
+  }
   is_recorded_ = has_leased_ = owes_releases_ = context_.donors_changed = true;
 }
 
 void DonorLink::adopt(Member& member) {
   failed_reads_ = members_.empty() ? 0 : failed_reads_;  // There was nothing left to try.
-  members_.emplace(member.slab(), &member);
+  if (const auto entry = displaced_.find(member.slab()); entry != displaced_.end()) {
+    entry->second.member = &member;
+    member.is_displaced = true;
+  } else {
+    members_.emplace(member.slab(), &member);
+  }
   if (!std::exchange(has_leased_, true)) {
     context_.donors_changed = true;
   }
 }
 
 void DonorLink::release(Member& member) {
-  if (members_.erase(member.slab()) == 0) {
+  if (members_.erase(member.slab()) + displaced_.erase(member.slab()) == 0) {
     return;
   }
   last_used_ = context_.now();
   member.standing = Standing::kGone;
   gave_last_slab_to_code = false;
-  if (is_up()) {
+  if (member.can_ask()) {
     send_release(member.slab());
   } else {
     owes_releases_ = true;
@@ -196,6 +218,9 @@ uint64_t DonorLink::leased_bytes() const {
   uint64_t bytes = 0;
   for (const auto& [slab, member] : members_) {
     bytes += member->size();
+  }
+  for (const auto& [slab, entry] : displaced_) {
+    bytes += entry.member != nullptr && !entry.member->is_lost() ? entry.member->size() : 0;
   }
   return bytes;
 }
@@ -245,24 +270,10 @@ void DonorLink::note_heard() {
   suspicion_ = Reach::kGood;
 }
 
-Status DonorLink::check_identity(const Site& donor, std::span<const SlabReport> slabs) const {
-  if (call_->suite() != suite_ && !members_.empty()) {
-    return failure(
-        "it has entered or left FIPS mode, and cannot find its slabs until that is undone");
-  }
-  const auto is_ours = [this](const SlabReport& report) { return members_.contains(report.slab); };
-  if (!members_.empty() && donor.host != site_.host && std::ranges::none_of(slabs, is_ours)) {
-    return failure("{} answers in its place, and cannot say what has become of its slabs",
-                   donor.host);
-  }
-  // Slabs that were leased there could not be found once the route has been put right.
-  return members_.empty() ? check_route(*call_, address_, *context_.options.candidates) : Status();
-}
-
 // The list of the donor that lent the slabs is the truth: a restarted donor's is empty, and it may
 // have slabs whose release, or whose grant, was lost with an earlier connection.
 Status DonorLink::on_welcome(Site donor, std::span<const SlabReport> slabs) {
-  TRY(check_identity(donor, slabs));
+  TRY(identify(donor, slabs));
   is_recorded_ &= suite_ == call_->suite() && site_.host == donor.host && site_.rack == donor.rack;
   suite_ = call_->suite();
   site_ = std::move(donor);

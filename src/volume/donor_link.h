@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "protocol/call.h"
 #include "volume/context.h"
@@ -13,7 +14,9 @@
 namespace spillway {
 
 // A volume's standing connection to one donor. It reconnects by itself, renews the lease, judges
-// how well the donor answers, and keeps the standing of each member there up to date.
+// how well the donor answers, and keeps the standing of each member there up to date. If another
+// host takes the address, the link is to that one, and the members so far are displaced until
+// their lender is back.
 class DonorLink final : private Call::Caller {
  public:
   using LoadDone = std::function<void(Outcome, const Load&)>;
@@ -83,7 +86,7 @@ class DonorLink final : private Call::Caller {
   // Notes the donor in the volume's state, so that a later process calls it. It must have succeeded
   // before a lease is asked for.
   [[nodiscard]] bool save_record();
-  DonorRecord record() const { return {site_, suite_}; }
+  DonorRecord record() const;
   // For a new link, to a donor at which an earlier process may have left any slabs.
   void restore(const DonorRecord& donor);
 
@@ -116,6 +119,11 @@ class DonorLink final : private Call::Caller {
     Member::Done done;
   };
 
+  struct Displaced {
+    Lender lender;
+    Member* member = nullptr;  // Null after restore(), until it is adopted.
+  };
+
   Status on_welcome(Site donor, std::span<const SlabReport> slabs) override;
   size_t on_payload(const Header& reply) override;
   MutableBytes payload_space() override { return payload_.bytes().first(payload_size_); }
@@ -124,7 +132,9 @@ class DonorLink final : private Call::Caller {
   void on_slow_disk() override { note_slow_disk(); }
   void on_end(const Channel::Ending& ending) override;
 
-  Status check_identity(const Site& donor, std::span<const SlabReport> slabs) const;
+  Status identify(const Site& donor, std::span<const SlabReport> slabs);
+  std::set<Lender> recognise(const Lender& answering, std::span<const SlabReport> slabs) const;
+  void keep_members_of(const std::set<Lender>& recognised, const Lender& answering);
   void connect();
   void disconnect();
   void tick();
@@ -155,7 +165,9 @@ class DonorLink final : private Call::Caller {
   Context& context_;
   Address address_;
   Site site_;
+  PublicKey host_key_{};  // Known only once the donor is asked for a lease.
   std::map<SlabId, Member*> members_;
+  std::map<SlabId, Displaced> displaced_;  // Not among those.
   bool is_recorded_ = false;
   bool has_leased_ = false;
   bool owes_releases_ = false;

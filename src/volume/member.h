@@ -71,7 +71,10 @@ class Member {
   // It has been torn, or may have been, so a bad page there is not its holder's fault.
   bool may_be_stale = false;
   // An earlier process heard that it was gone, and its donor has yet to speak to this one.
+  // Or it is displaced, by a host that has its donor's name but another key.
   bool was_missing = false;
+  // Another host than the one that lent it answers at that address, so it is out of reach.
+  bool is_displaced = false;
 
   Instant standing_since{};
   RecallAnswer answer = RecallAnswer::kNone;

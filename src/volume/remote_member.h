@@ -36,8 +36,10 @@ class RemoteMember final : public Member {
                    data, 0, std::move(done), handover);
   }
 
-  bool can_ask() const override { return link_->is_up(); }
-  Reach reach() const override { return link_->reach(); }
+  bool can_ask() const override { return link_->is_up() && !is_displaced; }
+  Reach reach() const override {
+    return is_displaced ? std::max(link_->reach(), Reach::kSilent) : link_->reach();
+  }
   SlabId slab() const override { return id_.get(); }
   uint64_t size() const override { return size_; }
   DonorLink* link() const override { return link_.get(); }

@@ -20,11 +20,41 @@ struct StoredDonor {
   uint32_t host_size;
 };
 
+// A zero byte may follow, then the host's key, and for each displaced slab this and a host's name.
+struct StoredDisplacement {
+  SlabId slab;
+  uint32_t host_size;
+  PublicKey host_key;
+};
+
 // For each host, that file has one of these and then its zone's name.
 struct StoredZone {
   Address address;
   uint16_t name_size;
 };
+
+std::string_view text_of(Bytes bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+// False if it is malformed.
+bool read_lenders(Bytes rest, DonorRecord& donor) {
+  const auto key = decode_front<PublicKey>(rest);
+  if (!key) {
+    return false;
+  }
+  donor.host_key = *key;
+  for (rest = rest.subspan(sizeof *key); !rest.empty();) {
+    const auto stored = decode_front<StoredDisplacement>(rest);
+    if (!stored || sizeof *stored + stored->host_size > rest.size()) {
+      return false;
+    }
+    const Bytes host = rest.subspan(sizeof *stored, stored->host_size);
+    donor.displaced[stored->slab] = {std::string(text_of(host)), stored->host_key};
+    rest = rest.subspan(sizeof *stored + host.size());
+  }
+  return true;
+}
 
 std::string stripe_file(uint32_t index) {
   return fmt::format("{}{}", kStripeFilePrefix, index);
@@ -160,9 +190,15 @@ Status VolumeState::read_donor(const std::string& name) {
     return damaged_state(name);
   }
   const Bytes rest = file.fixed().subspan(sizeof *stored);
-  const std::string text(reinterpret_cast<const char*>(rest.data()), rest.size());
-  const Site site{text.substr(0, stored->host_size), text.substr(stored->host_size)};
-  remains_->donors[stored->address] = {site, stored->suite, stored->is_former != 0};
+  const std::string text(text_of(rest));
+  const size_t names_end = std::min(text.find('\0', stored->host_size), text.size());
+  const Site site{text.substr(0, stored->host_size),
+                  text.substr(stored->host_size, names_end - stored->host_size)};
+  DonorRecord& donor = remains_->donors[stored->address];
+  donor = {site, stored->suite, stored->is_former != 0};
+  if (names_end < text.size() && !read_lenders(rest.subspan(names_end + 1), donor)) {
+    return damaged_state(name);
+  }
   return {};
 }
 
@@ -227,8 +263,14 @@ void VolumeState::remove_stripe(uint32_t index) {
 Status VolumeState::save_donor(const Address& address, const DonorRecord& donor) {
   const StoredDonor stored{address, donor.suite, donor.is_former,
                            static_cast<uint32_t>(donor.site.host.size())};
-  const std::string fixed = std::string(reinterpret_cast<const char*>(&stored), sizeof stored) +
-                            donor.site.host + donor.site.rack;
+  std::string fixed = std::string(text_of(bytes_of(stored))) + donor.site.host + donor.site.rack;
+  if (donor.host_key != PublicKey{} || !donor.displaced.empty()) {
+    fixed.append(1, '\0').append(text_of(donor.host_key));
+  }
+  for (const auto& [slab, lender] : donor.displaced) {
+    const StoredDisplacement entry{slab, static_cast<uint32_t>(lender.host.size()), lender.key};
+    fixed.append(text_of(bytes_of(entry))).append(lender.host);
+  }
   return StateFile::write(*store_, donor_file(address), std::as_bytes(std::span(fixed)));
 }
 

@@ -5,17 +5,32 @@
 #include <vector>
 
 #include "env/environment.h"
-#include "protocol/crypto.h"
+#include "protocol/messages.h"
 #include "volume/options.h"
 #include "volume/stripe_record.h"
 
 namespace spillway {
+
+// Who has lent a slab. An address does not say, since another host may come to have it.
+struct Lender {
+  std::string host;
+  PublicKey key{};  // Zero if it has proved none.
+
+  bool may_be(const Lender& other) const {
+    return host == other.host &&
+           (key == other.key || key == PublicKey{} || other.key == PublicKey{});
+  }
+  auto operator<=>(const Lender&) const = default;
+};
 
 // What a volume remembers of a donor that it has asked for a lease.
 struct DonorRecord {
   Site site;
   Suite suite = Suite::kStandard;
   bool is_former = false;  // It has confirmed every release.
+  PublicKey host_key{};
+  // The slabs that other hosts have lent at the same address. All the rest are this donor's.
+  std::map<SlabId, Lender> displaced;
 };
 
 // All of a volume that outlasts its process, if the environment has a StateStore. The volume works

@@ -1,18 +1,16 @@
 """A machine that takes a dead donor's address lends in its place, whatever it is called."""
 
-import contextlib
 import shutil
 
 import pytest
 
 from harness import MIB, wait_until
-from harness.checks import KnownFailure, assert_same, known_failure_if
+from harness.checks import assert_same
 
 pytestmark = pytest.mark.idle
 
 
-@pytest.mark.parametrize("name", ["host1", pytest.param("replacement", marks=pytest.mark.xfail(
-    raises=KnownFailure, reason="bug 1260: a donor that is replaced under another name is never used"))])
+@pytest.mark.parametrize("name", ["host1", "replacement"])
 def test_the_repair_goes_to_it(start_cluster, start_device, name):
     home, donor, _ = start_cluster(hosts=3, lend="64M", slab="1M", disk_limit=0).hosts
     device = start_device(home, 8 * MIB, "2")
@@ -20,11 +18,9 @@ def test_the_repair_goes_to_it(start_cluster, start_device, name):
     donor.configure(host=name)
     donor.restart()
 
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: device.status()["degraded_bytes"] == 0, "protection is whole", seconds=30)
+    wait_until(lambda: donor.lent_bytes() >= 8 * MIB and device.status()["degraded_bytes"] == 0,
+               "protection is whole", seconds=30)
     assert_same(device.read(), data)
-    known_failure_if(donor.lent_bytes() == 0 and "answers in its place" in device.log.read_text())
-    assert device.status()["degraded_bytes"] == 0
 
 
 def test_but_holders_whose_addresses_were_taken_for_a_while_lose_nothing(start_cluster, start_device):

@@ -52,6 +52,7 @@ class Liar final : private Channel::Receiver {
     };
     Frame welcome{{.kind = Kind::kWelcome}};
     append(welcome.body, bytes_of(Welcome{name(), name()}));
+    append(welcome.body, bytes_of(HostProof{}));
     for (const auto& [id, contents] : slabs_) {
       append(welcome.body, bytes_of(SlabReport{id, Standing::kLent}));
     }

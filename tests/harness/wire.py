@@ -124,7 +124,9 @@ class Caller(Line):
         self.socket.sendall(nonce + claim + proofs)
         self.secure(session, "borrower", "donor")
         self.welcome = self.receive()
-        self.slabs = list(struct.iter_unpack("<II", self.welcome.body[256:]))
+        self.donor_key, proof_end = challenge[28:], 256 if version == 5 else 352
+        self.host_proof = self.welcome.body[256:proof_end]
+        self.slabs = list(struct.iter_unpack("<II", self.welcome.body[proof_end:]))
 
     def ask(self, *request, **more):
         """The reply. Notices are ignored."""
@@ -138,17 +140,19 @@ class Caller(Line):
 
 
 class Callee(Line):
-    """A donor's end, of version 5, which has admitted a borrower and told it that it has these slabs
-    here."""
+    """A donor's end, which has admitted a borrower and told it that it has these slabs here. It
+    speaks only version 5, unless it is given a host's proof."""
 
-    def __init__(self, connection, secret, greeting, slabs=(), name=b"enemy", rack=b"its own rack"):
+    def __init__(self, connection, secret, greeting, slabs=(), name=b"enemy", rack=b"its own rack",
+                 host_proof=b""):
         super().__init__(connection)
         key = X25519PrivateKey.generate()
-        challenge = greeting + os.urandom(16) + public_half(key)
+        versions = b"upto\6\0" if host_proof else b""
+        challenge = greeting + os.urandom(16 - len(versions)) + versions + public_half(key)
         self.socket.sendall(challenge)
         nonce, claim, _ = self.take(16), self.take(CLAIM.size), self.take(32)
         root = derive(secret, "connection", challenge, nonce)
         self.token, self.epoch, self.role_and_version, _ = CLAIM.unpack(claim)
         self.secure(session_secret(root, key, self.token), "donor", "borrower")
-        self.send(WELCOME, body=struct.pack("<128s128s", name, rack)
+        self.send(WELCOME, body=struct.pack("<128s128s", name, rack) + host_proof
                   + b"".join(struct.pack("<II", slab, 0) for slab in slabs))
