@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-spillway_library(control spillway_donor spillway_volume nlohmann_json::nlohmann_json)
+spillway_library(control spillway_donor spillway_volume spillway_os nlohmann_json::nlohmann_json)
