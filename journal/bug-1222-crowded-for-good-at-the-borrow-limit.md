@@ -1,6 +1,6 @@
 # Bug 1222: at the borrow limit, copies that share a rack never spread again
 
-Status: partly fixed. Found by: an independent check of the fix of [bug 1203](bug-1203-crowded-copies-count-as-whole.md).
+Status: fixed. Found by: an independent check of the fix of [bug 1203](bug-1203-crowded-copies-count-as-whole.md).
 
 **How it shows.** A volume with three copies or 4+2 is at its `borrow_limit`. A rack is away for a while, and returns with plenty of room. The pages stay crowded for good, and
 `degraded_bytes` stays zero. The loss of a rack and one more host then takes a third of them or more.
@@ -25,3 +25,8 @@ A smaller slab cannot hold a member's rows. To count those stripes as degraded a
 
 **Tests.** `Spreading`, `Crowded`, and `device/test_spreading_at_the_borrow_limit`, whose cases at the limit and with full racks fail without the fixes.
 In `device/test_crowded_beside_other_slabs`, the case of smaller slabs is expected to fail.
+
+## They now count as degraded at once
+
+Pages that cannot spread, for whatever reason, [count as degraded](bug-1203-crowded-copies-count-as-whole.md#they-now-count-as-degraded-at-once), and the case of smaller slabs passes.
+They still do not spread onto smaller slabs in place, so a change of `slab` that goes rack by rack must wait for `degraded_bytes` to equal `crowded_bytes`, not for zero.

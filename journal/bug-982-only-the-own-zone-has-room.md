@@ -1,6 +1,6 @@
 # Bug 982: with no local disk, writes waited while only the own zone had room
 
-Status: partly fixed. Found by: an independent check of the fix of [bug 809](bug-809-both-copies-in-the-own-zone.md), which caused it.
+Status: fixed. Found by: an independent check of the fix of [bug 809](bug-809-both-copies-in-the-own-zone.md), which caused it.
 
 **How it showed.** With `disk_limit = 0`, the only other zone's donors died, or lent nothing. Page-outs and repairs waited, though several racks of the own zone had room.
 
@@ -18,3 +18,14 @@ Repairs wait too, so pages that have lost their copy in the other zone stay on o
 If the other zone is dead, as in the test, the older pages are in the own zone alone as well, whatever is done with new ones.
 
 **Test.** `device/test_one_zone_left` and `OwnZone.IsTheLastResortWithoutLocalDiskAndIsLeftEvenAtTheBorrowLimit`. `test_they_outlive_the_own_zones_donors` is expected to fail.
+
+## The last resort is gone
+
+A wait breaks no promise: P4 allows it. A page that is acknowledged and then lost with one zone breaks F26. So the option that was not kept above is now the fix, and the grade is deleted.
+
+**Tried on paper: keeping it for repairs.** A repair cannot tell a dead zone from one that is cut off. If it moves the pages into the own zone, and that zone's donors die before they have
+moved out again, a disturbance and one loss have taken them. Without the repair they are still in the other zone. `OwnZone.TakesNoRepairsThatWouldGiveUpTheCopiesInZonesThatAreCutOff` lost pages in that way with the last resort.
+
+**Cost.** With no local disk, page-outs and repairs wait for as long as no other zone has room, or until its hosts have left the list of peers. If that zone is dead, the older pages have a copy less meanwhile.
+
+**Tests.** That one, `OwnZone.TakesNoPageOutsAloneThoughThereIsNoLocalDisk` and `device/test_one_zone_left` fail with the last resort. They replace those named above.

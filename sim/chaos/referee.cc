@@ -132,14 +132,60 @@ bool Referee::survives_harm(const Resident& container) const {
          (racks.size() == 1 && has_enough_racks(container));
 }
 
-bool Referee::has_enough_racks(const Resident& container) const {
+size_t Referee::count_racks_for(const Resident& container) const {
   std::set<size_t> racks;
   for (const Host& host : cluster_.hosts()) {
     if (&host != &container.host) {
       racks.insert(host.rack);
     }
   }
-  return racks.size() * container.protection().spare >= container.protection().width();
+  return racks.size();
+}
+
+bool Referee::has_enough_racks(const Resident& container) const {
+  const Protection protection = container.protection();
+  return count_racks_for(container) * protection.spare >= protection.width();
+}
+
+// It has two spares or more, and yet the loss of a rack and a host would take it.
+bool Referee::is_crowded(const StripePlacement& stripe) const {
+  const auto rack_of = [this](const Address& donor) { return cluster_.host_at(donor).rack; };
+  const auto fills_its_rack = [&](const Address& donor) {
+    return std::ranges::count(stripe.donors, rack_of(donor), rack_of) >= stripe.shape.spare;
+  };
+  return stripe.stored_bytes > 0 && stripe.shape.spare > 1 &&
+         stripe.donors.size() == stripe.shape.width() &&
+         std::ranges::any_of(stripe.donors, fills_its_rack);
+}
+
+bool Referee::has_room_to_spread(const Resident& container, const StripePlacement& stripe) const {
+  // Copies that stand in for a code leave each donor its last slab.
+  const uint64_t slabs = stripe.shape == container.protection() ? 1 : 2;
+  return std::ranges::any_of(cluster_.hosts(), [&](const Host& host) {
+    const auto is_in_its_rack = [&](const Address& donor) {
+      return cluster_.host_at(donor).rack == host.rack;
+    };
+    if (&host == &container.host || !host.donor || hosts_[host.index].calm_since > now() ||
+        std::ranges::any_of(stripe.donors, is_in_its_rack)) {
+      return false;
+    }
+    const DonorStats stats = host.donor->stats();
+    return stats.lent_bytes + slabs * host.options.slab_size <= stats.offer_bytes;
+  });
+}
+
+bool Referee::is_as_whole_as_can_be(const Resident& container) const {
+  const VolumeStats stats = container.volume().stats();
+  if (stats.degraded_bytes == 0 || stats.degraded_bytes != stats.crowded_bytes) {
+    return stats.degraded_bytes == 0;
+  }
+  uint64_t stuck_bytes = 0;
+  for (const StripePlacement& stripe : container.volume().placement()) {
+    if (is_crowded(stripe) && !has_room_to_spread(container, stripe)) {
+      stuck_bytes += stripe.stored_bytes;
+    }
+  }
+  return stats.crowded_bytes == stuck_bytes;
 }
 
 bool Referee::may_lose_pages(const Resident& container) const {
@@ -184,7 +230,19 @@ void Referee::check_pages(const Resident& container) {
     if (has_enough_racks(container)) {
       check_racks(container);
     }
+    if (count_racks_for(container) >= container.protection().width()) {
+      check_spread(container, stats);
+    }
   }
+}
+
+void Referee::check_spread(const Resident& container, const VolumeStats& stats) {
+  uint64_t crowded_bytes = 0;
+  for (const StripePlacement& stripe : container.volume().placement()) {
+    crowded_bytes += is_crowded(stripe) ? stripe.stored_bytes : 0;
+  }
+  demand(crowded_bytes <= stats.degraded_bytes, "P1",
+         container.name() + " counts pages as whole that a rack and a host would take");
 }
 
 void Referee::check_racks(const Resident& container) {

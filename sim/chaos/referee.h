@@ -36,6 +36,8 @@ class Referee {
   bool may_lose_pages(const Resident& container) const;
   // Whether the other hosts' racks are enough for no rack to hold more than it can spare.
   bool has_enough_racks(const Resident& container) const;
+  // Whether none of its pages is degraded, but for crowded ones for which no other rack has room.
+  bool is_as_whole_as_can_be(const Resident& container) const;
   // Whether a donor has spoilt slabs while it had some of this container's.
   bool was_lied_to(const Resident& container) const { return lied_to_.contains(&container); }
 
@@ -71,6 +73,10 @@ class Referee {
   void check_overdue_memory(const Host& host);
   void check_pages(const Resident& container);
   void check_racks(const Resident& container);
+  void check_spread(const Resident& container, const VolumeStats& stats);
+  size_t count_racks_for(const Resident& container) const;
+  bool is_crowded(const StripePlacement& stripe) const;
+  bool has_room_to_spread(const Resident& container, const StripePlacement& stripe) const;
   void check_leases(const Host& host);
   void excuse_the_unprotected();
   uint64_t held_for(const Resident& container) const;

@@ -157,7 +157,7 @@ class Trial {
         sweep(*container, &Container::page_out);  // The volume must go on, whatever it lost.
       }
     }
-    referee_.demand(wait_for_all(is_whole, healed + kRecoveryTime - world_.now()), "P6",
+    referee_.demand(wait_until_whole(healed + kRecoveryTime - world_.now()), "P6",
                     "protection is not whole 30 s after the faults ended");
     referee_.demand(
         world_.run_until([this] { return referee_.are_all_leases_held(); }, kTimeInFlight), "P1",
@@ -192,7 +192,7 @@ class Trial {
     }
     nemesis_.break_link();
     work_for(kTimeToNotice);
-    referee_.demand(wait_for_all(is_whole, kRecoveryTime), "P6",
+    referee_.demand(wait_until_whole(kRecoveryTime), "P6",
                     "protection is not whole although only one donor is at fault");
     nemesis_.heal();
     wait_for(kDistrust + kRecoveryTime);
@@ -221,7 +221,7 @@ class Trial {
       host.donor->set_offer(kAmpleSlabs * host.options.slab_size);
     }
     nemesis_.heal();
-    referee_.demand(wait_for_all(is_whole, kRecoveryTime), "P6",
+    referee_.demand(wait_until_whole(kRecoveryTime), "P6",
                     "protection is not whole 30 s after the suspended hosts woke");
     wait_for(kRecoveryTime);
     demand_return_from_disk();
@@ -249,7 +249,9 @@ class Trial {
     demand_return_from_disk();
   }
 
-  static bool is_whole(const Resident& one) { return stats_of(one).degraded_bytes == 0; }
+  bool wait_until_whole(Duration limit) {
+    return wait_for_all(std::bind_front(&Referee::is_as_whole_as_can_be, &referee_), limit);
+  }
 
   bool anyone_was_lied_to() {
     return std::ranges::any_of(running(), [this](auto* one) { return referee_.was_lied_to(*one); });

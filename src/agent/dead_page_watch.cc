@@ -72,7 +72,7 @@ DeadPageWatch::Areas DeadPageWatch::sum_areas(const std::vector<BorrowerStatus>&
       areas.answered += borrower.responsive ? 1 : 0;
       areas.lack_room |= volume.waiting_for_room;
       areas.are_within_reach &= volume.unreachable_bytes == 0;
-      areas.are_whole &= volume.degraded_bytes + volume.lost_bytes == 0;
+      areas.are_whole &= volume.degraded_bytes == volume.crowded_bytes && volume.lost_bytes == 0;
     }
   }
   return areas;

@@ -344,6 +344,7 @@ void Roster::finish_survey() {
       // Nobody knows then whether its copies are still there, nor even how many pages it has.
       if (!borrowers.back().responsive && (!member.channel || !enrolment.donors.empty())) {
         borrowers.back().volume.degraded_bytes = std::max(member.stats.remote_bytes, kPageSize);
+        borrowers.back().volume.crowded_bytes = 0;
       }
     }
   }

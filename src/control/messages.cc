@@ -344,7 +344,7 @@ std::string BorrowerStatus::condition() const {
   if (volume.waiting_for_room) {
     return "waiting for room";
   }
-  if (volume.degraded_bytes != 0) {
+  if (volume.degraded_bytes > volume.crowded_bytes) {
     return "repairing";
   }
   if (volume.makeshift_bytes != 0) {

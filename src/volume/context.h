@@ -82,7 +82,6 @@ class Context {
   bool disk_is_suspect = false;     // It has failed a request since the Scrubber last tried it.
   bool is_pool_full = false;        // No new stripe can be had, on donors or on local disk.
   bool disk_is_loading = false;     // The slabs that an earlier process has left.
-  bool racks_are_scarce = false;    // The last search found no room for crowded stripes to spread.
   bool keeps_disk_slabs = false;    // The volume is being destroyed, and may be revived.
   unsigned stalled_disk_slabs = 0;  // While there are any, the disk is given nothing new.
   Hurry hurry;

@@ -184,7 +184,7 @@ uint64_t Layout::leased_bytes_to_replace(Grade floor) const {
   for_each_stripe([&](const Stripe& stripe) {
     const bool is_spreading = &stripe == source_ && stripe.has_all_spares_in_one_rack();
     const bool goes = stripe.is_degraded() || stripe.members_where(is_leaving) != 0 ||
-                      (stripe.grade() < floor && (stripe.is_last_resort() || is_spreading));
+                      (stripe.grade() < floor && is_spreading);
     bytes += goes ? stripe.leased_bytes() : 0;
   });
   return bytes;
@@ -331,6 +331,10 @@ void Layout::review() {
     stripe.forget_overdue_if_all_are_back();
     stripe.exposed =
         (context_.racks.suffice() && stripe.depends_on_one_rack()) || stripe.depends_on_one_zone();
+    if (stripe.grade() == Grade::kWhole && stripe.members_that_share_a_rack() != 0) {
+      set_offer(stripe, 0);  // A donor has come back in another rack.
+      stripe.grade_as_crowded();
+    }
     note_disks(stripe);
     recount(stripe);
     const auto is_unfit = [](const Member& member) {
@@ -392,7 +396,6 @@ void Layout::free(Stripe& stripe) {
 
 void Layout::add_to(VolumeStats& stats, Instant confirmed_since) const {
   stats.metadata_bytes += pages().memory_bytes();
-  const bool can_spread = !context_.racks_are_scarce && context_.racks.are_one_for_each();
   for_each_stripe([&](const Stripe& stripe) {
     const uint64_t bytes = uint64_t{stripe.live_pages()} * page_size_;
     const MemberMask remote = stripe.members_where([](Member& one) { return one.link(); });
@@ -403,10 +406,12 @@ void Layout::add_to(VolumeStats& stats, Instant confirmed_since) const {
     stats.stored_bytes += bytes;
     stats.remote_bytes += remote != 0 ? bytes : 0;
     stats.disk_bytes += local != 0 ? bytes : 0;
-    const bool is_whole = stripe.is_confirmed_whole(confirmed_since) &&
-                          stripe.unreadable_pages() == 0 &&
-                          !(can_spread && stripe.has_all_spares_in_one_rack());
-    stats.degraded_bytes += is_whole ? 0 : bytes;
+    const bool has_every_copy =
+        stripe.is_confirmed_whole(confirmed_since) && stripe.unreadable_pages() == 0;
+    const bool is_crowded =
+        context_.racks.may_be_one_for_each() && stripe.has_all_spares_in_one_rack();
+    stats.degraded_bytes += !has_every_copy || is_crowded ? bytes : 0;
+    stats.crowded_bytes += has_every_copy && is_crowded ? bytes : 0;
     stats.makeshift_bytes += stripe.grade() != Grade::kWhole ? bytes : 0;
     const uint64_t lost =
         stripe.is_enough(left) ? uint64_t{stripe.unreadable_pages()} * page_size_ : bytes;

@@ -66,8 +66,8 @@ class Layout {
   void set_merger(Merger merger);
   // Null unless there is one, and it has room now.
   Stripe* merge_target_for(const Stripe& source) const;
-  // Of the stripes that are degraded, or on a donor that drains; or are below `floor`, and last
-  // resorts or the source, with all its spares in one rack.
+  // Of the stripes that are degraded or on a donor that drains; and of the source, if it is below
+  // `floor` and has all its spares in one rack.
   uint64_t leased_bytes_to_replace(Grade floor) const;
   // It takes fewer if the rest are the last of the room, but at least one.
   std::vector<uint32_t> take_rows(Stripe& stripe, uint32_t count);

@@ -196,8 +196,7 @@ std::optional<Mover::Job> Mover::job_for(Stripe& stripe, bool compact, bool spre
   }
   const auto better = static_cast<Grade>(static_cast<int>(stripe.grade()) + 1);
   if (stripe.grade() <= Grade::kPartlyLocal && is_possible(better)) {
-    const Reason reason = stripe.is_last_resort() ? Reason::kOutOfZone : Reason::kOffLocalDisk;
-    return Job{&stripe, reason, better, -static_cast<int>(better)};
+    return Job{&stripe, Reason::kOffLocalDisk, better, -static_cast<int>(better)};
   }
   if (spread && stripe.has_all_spares_in_one_rack() && is_possible(Grade::kWhole)) {
     return Job{&stripe, Reason::kSpreading, Grade::kWhole, 0};

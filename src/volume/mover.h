@@ -31,7 +31,6 @@ class Mover {
     kOffLocalDisk,
     kRecoding,
     kSpreading,  // Over the racks, past the borrow limit. Below that it is an upgrade.
-    kOutOfZone,
     kLeaving,
     kRepair,
     kRescue
@@ -50,7 +49,7 @@ class Mover {
     bool replaces_slabs() const { return reason >= Reason::kSpreading; }
     bool seeks_better_grade() const {
       return reason == Reason::kUpgrade || reason == Reason::kOffLocalDisk ||
-             reason == Reason::kSpreading || reason == Reason::kOutOfZone;
+             reason == Reason::kSpreading;
     }
   };
 

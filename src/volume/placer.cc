@@ -39,12 +39,10 @@ constexpr size_t kCrowd = 3;
 constexpr Duration kHurriedSearch = 200ms;
 constexpr Duration kHurriedSearchAgain = 10ms;
 
-const char* describe(const Plan& plan) {
-  switch (plan.grade) {
+const char* describe(Grade grade) {
+  switch (grade) {
     case Grade::kLocal:
-      return plan.needs_disk() ? "no donor has room, so pages go to local disk"
-                               : "neither other zones nor local disk have room: the loss of this "
-                                 "zone's donors would lose pages";
+      return "no donor has room, so pages go to local disk";
     case Grade::kPartlyLocal:
       return "too few donors or racks have room, so local disk holds a copy of each page";
     case Grade::kUncoded:
@@ -190,7 +188,6 @@ void Placer::start(Grade floor, bool replacing) {
   // Members can be replaced in place, even if the limit has no room for a stripe.
   const bool may_replace_in_place =
       replacing && layout_.leased_bytes_to_replace(Grade::kWhole) != 0;
-  judges_racks_ = may_replace_in_place || max_slabs_ >= options.protection.width();
   const bool thorough = floor == kAnyGrade && context_.now() >= scarce_until_;
   const size_t probes =
       thorough ? kThoroughProbes : kBriefProbesPerMember * options.protection.width();
@@ -233,7 +230,7 @@ void Placer::advance(Grade floor, bool only_quick) {
     recoding_.keep_last_slabs(survey_->usable());
     plan = planner.makeshift();
     if (plan->needs_disk() && plan->grade >= floor && !reserve_disk(*plan)) {
-      plan = planner.last_resort();
+      plan.reset();
     }
   }
   if (plan && plan->grade >= floor && layout_.can_add()) {
@@ -359,7 +356,6 @@ void Placer::carry_out(Plan plan, Grade floor) {
     return fail(floor);
   }
   report(plan);
-  note_racks(plan.grade == Grade::kWhole);
   recoding_.note(plan);
   end_search();
   if ((replacing_ && !plan.donors.empty() && links_.leased_bytes() > borrow_allowance()) ||
@@ -388,7 +384,6 @@ void Placer::remember(std::vector<Offer*>& donors) {
 
 void Placer::fail(Grade floor) {
   layout_.set_lowest_open_grade(kAnyGrade);
-  note_racks(/*have_room=*/false);
   const Instant now = context_.now();
   // A page-out that fails for the borrow limit says nothing of what a replacement would find.
   const bool only_this =
@@ -398,21 +393,13 @@ void Placer::fail(Grade floor) {
   }
   if (floor == kAnyGrade && !std::exchange(stuck_, true)) {
     spdlog::warn(
-        "{}: too few donors or racks have room, and local disk has none ({}). Page-outs will wait: "
-        "lend "
-        "more memory, or allow more disk",
+        "{}: too few donors, racks or zones have room, and local disk has none ({}). Page-outs "
+        "will "
+        "wait: lend more memory, or allow more disk",
         context_.options.name, disk_problem_);
   }
   end_search();
   context_.wake();
-}
-
-void Placer::note_racks(bool have_room) {
-  have_room =
-      have_room || VacancySearch(context_, layout_, *survey_, max_bytes_).finds_a_lacking_rack();
-  if (have_room || judges_racks_) {
-    context_.racks_are_scarce = !have_room;
-  }
 }
 
 void Placer::end_search() {
@@ -432,7 +419,7 @@ void Placer::report(const Plan& plan) {
                              ? ". This volume is at its borrow limit"
                              : ". `spillway top --cluster` shows who could lend more";
     spdlog::log(whole ? spdlog::level::info : spdlog::level::warn, "{}: {}{}",
-                context_.options.name, describe(plan), whole ? "" : advice);
+                context_.options.name, describe(plan.grade), whole ? "" : advice);
   }
 }
 

@@ -65,7 +65,6 @@ class Placer {
   void carry_out(Plan plan, Grade floor);
   void remember(std::vector<Offer*>& donors);
   void fail(Grade floor);
-  void note_racks(bool have_room);
   void end_search();
   void report(const Plan& plan);
 
@@ -92,9 +91,8 @@ class Placer {
   std::optional<Survey> survey_;
   uint64_t max_bytes_ = 0;
   size_t max_slabs_ = 0;
-  uint64_t headroom_ = 0;      // Under the borrow limit, with nothing counted as freed.
-  bool judges_racks_ = false;  // The limit has not cut it short.
-  uint64_t highest_limit_;     // What was leased before the limit was lowered may be replaced.
+  uint64_t headroom_ = 0;   // Under the borrow limit, with nothing counted as freed.
+  uint64_t highest_limit_;  // What was leased before the limit was lowered may be replaced.
   bool replacing_ = false;
   Instant decide_at_{};
   std::unique_ptr<DiskMember> disk_;

@@ -195,11 +195,11 @@ std::optional<Plan> Planner::ideal() const {
   return Plan{shape_, grade_by_racks(donors, shape_), std::move(donors)};
 }
 
-std::optional<Plan> Planner::on_donors_alone(Racks::Outside outside) const {
+std::optional<Plan> Planner::on_donors_alone() const {
   const Protection copies{1, shape_.spare};
   for (const Protection shape : {shape_, copies}) {
     const size_t per_rack = std::max<size_t>(fair_share(shape), shape.spare);
-    std::vector<Offer*> donors = pick_of_any_size({shape, shape.width(), per_rack, outside});
+    std::vector<Offer*> donors = pick_of_any_size({shape, shape.width(), per_rack});
     if (donors.size() == shape.width()) {
       const Grade grade = shape == shape_ ? grade_by_racks(donors, shape) : Grade::kUncoded;
       // Even in distinct racks it is short of the ideal, so they share a zone.
@@ -210,20 +210,12 @@ std::optional<Plan> Planner::on_donors_alone(Racks::Outside outside) const {
   return std::nullopt;
 }
 
-std::optional<Plan> Planner::last_resort() const {
-  std::optional<Plan> plan = on_donors_alone(Racks::Outside::kNone);
-  if (plan) {
-    plan->grade = kAnyGrade;
-  }
-  return plan;
-}
-
 Plan Planner::makeshift() const {
-  if (std::optional<Plan> plan = on_donors_alone(Racks::Outside::kKnown)) {
+  if (std::optional<Plan> plan = on_donors_alone()) {
     return *std::move(plan);
   }
   const Protection copies{1, shape_.spare};
-  std::vector<Offer*> donors = pick_of_any_size({copies, copies.spare, 1, Racks::Outside::kKnown});
+  std::vector<Offer*> donors = pick_of_any_size({copies, copies.spare, 1});
   const Protection shape{1, static_cast<unsigned>(donors.size())};
   const Grade grade = shape == copies ? Grade::kPartlyLocal : static_cast<Grade>(donors.size());
   return Plan{shape, grade, std::move(donors)};

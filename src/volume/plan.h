@@ -35,8 +35,6 @@ class Planner {
   // The best that is left. It keeps the pages safe from the loss of a rack or a zone, with the
   // disk's help, unless the cluster has too few of them.
   Plan makeshift() const;
-  // For when that needs local disk, which has no room. It may depend on the borrower's own zone.
-  std::optional<Plan> last_resort() const;
 
  private:
   // How many donors are wanted for a stripe, and how far apart.
@@ -47,7 +45,7 @@ class Planner {
     Racks::Outside outside = Racks::Outside::kKnown;
   };
 
-  std::optional<Plan> on_donors_alone(Racks::Outside outside) const;
+  std::optional<Plan> on_donors_alone() const;
   std::vector<Offer*> pick(std::vector<Offer*> among, Spread spread) const;
   std::vector<Offer*> pick_in_order(const std::vector<Offer*>& among, Spread spread) const;
   std::vector<Offer*> pick_of_one_size(Spread spread) const;

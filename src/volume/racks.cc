@@ -113,6 +113,7 @@ void Racks::recount() {
     }
   }
   count_ = std::max({known.size(), std::min(known.size() + unknown, needed()), size_t{1}});
+  most_possible_ = known.size() + unknown;
   recount_zones();
 }
 
@@ -142,7 +143,7 @@ bool Racks::share_a_zone(const Site& one, const Site& other, Protection shape,
                          Outside outside) const {
   const size_t places = outside == Outside::kKnown ? known_outside_ : possible_outside_;
   return !own_.zone.empty() && !one.zone.empty() && one.zone == other.zone &&
-         (one.zone != own_.zone || (outside != Outside::kNone && places >= shape.data));
+         (one.zone != own_.zone || places >= shape.data);
 }
 
 size_t Racks::needed() const {

@@ -14,7 +14,7 @@ namespace spillway {
 class Racks {
  public:
   // Which hosts count as outside the borrower's zone.
-  enum class Outside : uint8_t { kNone, kKnown, kPossible };
+  enum class Outside : uint8_t { kKnown, kPossible };
 
   // `options` must outlive it.
   explicit Racks(const VolumeOptions& options) : options_(options) { refresh(); }
@@ -36,6 +36,8 @@ class Racks {
   bool suffice() const { return count_ >= needed(); }
   // Whether each member could have a rack of its own.
   bool are_one_for_each() const { return count_ == options_.protection.width(); }
+  // The same, if every host that has not been heard is in a rack of its own.
+  bool may_be_one_for_each() const { return most_possible_ >= options_.protection.width(); }
   bool are_all_listed() const { return all_listed_; }
   // Whether this candidate has turned out to be the borrower's own host.
   bool is_own(const Address& address) const { return own_addresses_.contains(address); }
@@ -69,6 +71,7 @@ class Racks {
   HostZones outsiders_;
   bool has_new_outsiders_ = false;
   size_t count_ = 1;
+  size_t most_possible_ = 1;
   bool all_listed_ = true;
   // How many members of a stripe the other zones could hold: for certain, and with unheard hosts.
   size_t known_outside_ = 0;

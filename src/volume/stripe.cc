@@ -153,10 +153,9 @@ int64_t Stripe::margin() const {
 }
 
 bool Stripe::is_confirmed_whole(Instant time) const {
-  return !is_degraded() && !is_last_resort() &&
-         std::ranges::all_of(members_, [time](const auto& member) {
-           return member->link() == nullptr || member->link()->is_confirmed(time);
-         });
+  return !is_degraded() && std::ranges::all_of(members_, [time](const auto& member) {
+    return member->link() == nullptr || member->link()->is_confirmed(time);
+  });
 }
 
 bool Stripe::depends_on_one_rack() const {
@@ -198,8 +197,7 @@ Grade Stripe::grade_with(const Newcomers& newcomers) const {
 
 bool Stripe::depends_on_one_zone() const {
   return could_be_lost_at_once(*this, [this](const DonorLink& one, const DonorLink& other) {
-    return one.shares_a_zone_with(
-        other, shape_, is_last_resort() ? Racks::Outside::kNone : Racks::Outside::kKnown);
+    return one.shares_a_zone_with(other, shape_, Racks::Outside::kKnown);
   });
 }
 

@@ -12,7 +12,7 @@ namespace spillway {
 
 // How well a stripe is placed, from worst to best. Pages move up when there is room.
 enum class Grade : uint8_t {
-  kLocal,  // On local disk alone, or a last resort: see Stripe::is_last_resort().
+  kLocal,  // On local disk alone.
   // Each number between these: on local disk and on so many donors, which is fewer than it should.
   kPartlyLocal = Protection::kMaxWidth - 1,  // Local disk holds one of the copies.
   kUncoded,                                  // Copies, for want of enough donors for the code.
@@ -48,8 +48,8 @@ class Stripe {
   uint32_t index() const { return index_; }
   Protection shape() const { return shape_; }
   Grade grade() const { return grade_; }
-  // It was made within the borrower's zone, when neither the others nor local disk had room.
-  bool is_last_resort() const { return grade_ == kAnyGrade && shape_.spare > 0; }
+  // It must be offering no pages.
+  void grade_as_crowded() { grade_ = Grade::kCrowded; }
   Member& member(unsigned i) const { return *members_[i]; }
   const StripeRecord& record() const { return record_; }
   // `record` names them, and has the same cells. Both arguments are left with the old ones. It
@@ -97,8 +97,7 @@ class Stripe {
   bool awaits_crawling_disk() const;
   bool is_degraded() const;
   int64_t margin() const;  // How many more members it could do without.
-  // It is neither degraded nor a last resort, and each of its donors has answered a request from
-  // `time` or later.
+  // It is not degraded, and each of its donors has answered a request from `time` or later.
   bool is_confirmed_whole(Instant time) const;
   bool depends_on_one_rack() const;
   // Some members share a rack, whose loss would leave it no spare.

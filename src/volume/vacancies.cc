@@ -170,16 +170,6 @@ std::optional<Vacancies> VacancySearch::for_spreading(uint64_t max_growth) const
   return found && layout_.leased_bytes_to_replace(kAnyGrade) == 0 ? found : std::nullopt;
 }
 
-bool VacancySearch::finds_a_lacking_rack() const {
-  bool found = false;
-  layout_.for_each_stripe([&](const Stripe& stripe) {
-    for (const unsigned i : SetBits(found ? 0 : members_to_spread(stripe))) {
-      found = found || &stripe == layout_.frozen() || !offers_to_spread(stripe, i).empty();
-    }
-  });
-  return found;
-}
-
 MemberMask VacancySearch::members_to_spread(const Stripe& stripe) const {
   if (stripe.live_pages() == 0 || !context_.racks.are_one_for_each() ||
       !stripe.has_all_spares_in_one_rack()) {

@@ -34,8 +34,6 @@ class VacancySearch {
   // A member that shares a rack, and a donor in one that the stripe lacks. The new slab is at most
   // `max_growth` larger than the old. Repairs and drains have first call on the room.
   std::optional<Vacancies> for_spreading(uint64_t max_growth) const;
-  // Whether there is such a donor, even if something else is in the way.
-  bool finds_a_lacking_rack() const;
   // For when no donor has a slab for a repair: two stripes whose pages fit in one, and of which the
   // source has a slab on a donor that the target could do with. Both are null if there are none.
   Layout::Merger for_merging() const;

@@ -1,17 +1,18 @@
 """A rack returns with slabs that the volume cannot use. Its copies then do not count as whole."""
 
-import contextlib
+import time
 
 import pytest
 
 from harness import MIB, wait_until
-from harness.checks import KnownFailure, assert_same, known_failure_if
+from harness.checks import assert_same
 
 pytestmark = pytest.mark.idle
 
+LONGER_THAN_A_SEARCH = 6  # Seconds. A volume with crowded pages asks the donors every 2.
 
-@pytest.mark.parametrize("slab", ["4M", pytest.param("512K", marks=pytest.mark.xfail(
-    raises=KnownFailure, reason="bug 1222: copies do not spread onto smaller slabs"))])
+
+@pytest.mark.parametrize("slab", ["4M", "512K"])
 def test_they_spread_or_count_as_degraded(start_cluster, start_device, slab):
     home, *donors = start_cluster(hosts=7, racks=3, lend="64M", slab="1M").hosts
     home.configure(borrow_limit="24M")
@@ -21,18 +22,15 @@ def test_they_spread_or_count_as_degraded(start_cluster, start_device, slab):
         donor.kill()
     device = start_device(home, 8 * MIB, "3")
     data = device.fill()
-    wait_until(lambda: device.status()["degraded_bytes"] == 0, "it is whole", seconds=30)
     for donor in away:
         donor.configure(slab=slab)
         donor.restart()
-
-    def is_truthful():
+    end = time.monotonic() + LONGER_THAN_A_SEARCH
+    while time.monotonic() < end:
         status = device.status()
         crowded = status["makeshift_bytes"] - status["disk_bytes"]  # A late write may have gone to disk.
-        return crowded <= status["degraded_bytes"] <= status["makeshift_bytes"]
-
-    with contextlib.suppress(TimeoutError):
-        wait_until(is_truthful, "it has found that rack", seconds=20)
+        assert crowded <= status["degraded_bytes"]
+        time.sleep(0.1)
     assert_same(device.read(), data)
-    known_failure_if(slab == "512K" and not is_truthful())
-    assert is_truthful()
+    wait_until(lambda: (status := device.status())["degraded_bytes"] <= status["makeshift_bytes"],
+               "nothing else is degraded")

@@ -27,10 +27,12 @@ def test_the_copies_crowd_again(start_cluster, start_device, spare_slabs):
     for holder in holders:
         holder.lend(f"{8 + spare_slabs}M")
 
-    def is_whole():
-        return device.status()["degraded_bytes"] == 0 and all(one.lent_bytes() >= 8 * MIB for one in holders)
+    def has_every_copy():
+        status = device.status()
+        return (status["degraded_bytes"] == status["crowded_bytes"] == 8 * MIB
+                and all(one.lent_bytes() >= 8 * MIB for one in holders))
 
     with contextlib.suppress(TimeoutError):
-        wait_until(is_whole, "the pages have three copies", seconds=30)
+        wait_until(has_every_copy, "the pages have three copies", seconds=30)
     assert_same(device.read(), data)
-    assert is_whole()
+    assert has_every_copy()

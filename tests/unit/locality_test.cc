@@ -155,17 +155,28 @@ TEST_P(OwnZone, IsLeftOnceTheOthersAnswer) {
   EXPECT_TRUE(volume.read_all());
 }
 
-TEST_P(OwnZone, IsTheLastResortWithoutLocalDiskAndIsLeftEvenAtTheBorrowLimit) {
+TEST_P(OwnZone, TakesNoPageOutsAloneThoughThereIsNoLocalDisk) {
   volume.machine().disk().limit = 0;
   for_each_donor(false, [this](size_t i) { cluster.donor(i).set_offer(0); });
-  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kPages)));
-  cluster.world().run_for(10s);
-  EXPECT_EQ(volume.stats().degraded_bytes, volume.stored_bytes());
-  EXPECT_EQ(volume.stats().pages_moved + volume.stats().pages_repaired, 0);
-  volume.volume().set_limits({volume.stats().leased_bytes, Duration::max(), Duration::max()});
+  ASSERT_FALSE(volume.write(CheckedVolume::range(0, kMaxBatchPages)));
+  EXPECT_TRUE(volume.stats().waiting_for_room);
+  EXPECT_EQ(volume.stats().stored_bytes, 0);
   for_each_donor(false, [this](size_t i) { cluster.donor(i).set_offer(kGiB); });
-  ASSERT_TRUE(volume.becomes_whole());
+  ASSERT_TRUE(volume.settle());
   lose_own_zone();
+  EXPECT_TRUE(volume.read_all());
+}
+
+TEST_P(OwnZone, TakesNoRepairsThatWouldGiveUpTheCopiesInZonesThatAreCutOff) {
+  volume.machine().disk().limit = 0;
+  for (size_t i = 1; i < cluster.size(); i += kZones) {
+    cluster.donor(i).set_offer(0);  // So that each page has a copy in the own zone.
+  }
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kPages)));
+  for_each_donor(false, [this](size_t i) { cluster.machine(i).pause(); });
+  cluster.world().run_for(1min);
+  lose_own_zone();
+  for_each_donor(false, [this](size_t i) { cluster.machine(i).resume(); });
   EXPECT_TRUE(volume.read_all());
 }
 

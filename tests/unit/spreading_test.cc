@@ -105,8 +105,8 @@ TEST_P(Crowded, SpreadsInPlaceAndIsDegradedUntilThen) {
   cluster.world().run_for(10s);
   ASSERT_EQ(volume->stats().waiting_for_room, std::get<2>(GetParam()));
   const uint64_t leased = volume->stats().leased_bytes;
+  EXPECT_EQ(volume->stats().degraded_bytes, volume->stats().stored_bytes);
   bring_the_rack_back();
-  ASSERT_TRUE(cluster.world().run_until([&] { return volume->stats().degraded_bytes > 0; }, 10s));
   ASSERT_TRUE(cluster.world().run_until([&] { return volume->stats().degraded_bytes == 0; }, 60s));
   EXPECT_LE(volume->stats().leased_bytes, leased);
   EXPECT_EQ(volume->stats().makeshift_bytes, 0);
@@ -130,6 +130,80 @@ TEST_P(Crowded, OutlivesAKillAndALossAtAnyMoment) {
   }
   ASSERT_TRUE(volume->becomes_whole());
   expect_to_survive_a_rack_and_a_host();
+}
+
+class ShortOfARack : public testing::TestWithParam<const char*> {
+ protected:
+  static constexpr uint32_t kPages = 16 * kTestSlabPages;
+
+  void expect_degraded_from_the_first_page(VolumeOptions options) {
+    CheckedVolume volume(cluster, std::move(options));
+    ASSERT_TRUE(volume.write(CheckedVolume::range(0, kPages)));
+    for (int second = 0; second < 30; ++second) {
+      ASSERT_EQ(volume.stats().degraded_bytes, volume.stored_bytes());
+      cluster.world().run_for(1s);
+    }
+  }
+
+  VolumeOptions options_without_racks() const {
+    VolumeOptions options = cluster.volume_options(GetParam());
+    auto candidates = std::make_shared<std::vector<Candidate>>(*options.candidates);
+    for (Candidate& candidate : *candidates) {
+      candidate.rack.clear();
+    }
+    options.candidates = candidates;
+    return options;
+  }
+
+  const size_t racks = Protection::parse(GetParam())->width();
+  TestCluster cluster{{.donors = 2 * racks, .racks = racks}};
+};
+INSTANTIATE_TEST_SUITE_P(Racks, ShortOfARack, testing::Values("3", "4+2"));
+
+TEST_P(ShortOfARack, ThatIsFullIsDegraded) {
+  cluster.donor(0).set_offer(0);
+  cluster.donor(racks).set_offer(0);
+  expect_degraded_from_the_first_page(cluster.volume_options(GetParam()));
+}
+
+TEST_P(ShortOfARack, ThatHasNeverAnsweredIsDegraded) {
+  cluster.crash(0);
+  cluster.crash(racks);
+  expect_degraded_from_the_first_page(options_without_racks());
+}
+
+TEST_P(ShortOfARack, ThatTheClusterDoesNotHaveIsNotDegraded) {
+  VolumeOptions options = options_without_racks();
+  auto candidates = std::make_shared<std::vector<Candidate>>(*options.candidates);
+  candidates->erase(candidates->begin() + static_cast<ptrdiff_t>(racks));
+  candidates->erase(candidates->begin());
+  options.candidates = candidates;
+  CheckedVolume volume(cluster, options);
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kPages)));
+  EXPECT_TRUE(volume.becomes_whole(5s));
+}
+
+TEST_P(ShortOfARack, BecauseAHolderHasMovedIsDegradedUntilThePagesHaveSpread) {
+  for (size_t i = racks; i < cluster.size(); ++i) {
+    cluster.donor(i).set_offer(0);
+  }
+  CheckedVolume volume(cluster, GetParam());
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kPages)));
+  volume.machine().disk().limit = 0;
+  cluster.stop(0);
+  cluster.move_to_rack(0, 1);
+  for (size_t i = 1; i < racks; ++i) {  // With no room for a repair, its slabs return as they are.
+    cluster.donor(i).set_offer(cluster.donor(i).stats().lent_bytes);
+  }
+  cluster.start(0);
+  cluster.world().run_for(30s);
+  EXPECT_EQ(volume.stats().degraded_bytes, volume.stored_bytes());
+  cluster.donor(racks).set_offer(kGiB);
+  ASSERT_TRUE(volume.becomes_whole());
+  for (const size_t donor : {size_t{0}, size_t{1}, size_t{2}}) {
+    cluster.crash(donor);
+  }
+  EXPECT_TRUE(volume.read_all());
 }
 
 }  // namespace spillway::spreading_test

@@ -137,10 +137,33 @@ class ModelRun {
     }
     work_for(1s);
     for (CheckedVolume& volume : volumes_) {
-      EXPECT_TRUE(volume.becomes_whole());
+      EXPECT_TRUE(volume.becomes_whole() || lacks_only_room_to_spread(volume));
       EXPECT_TRUE(volume.read_all());
       EXPECT_EQ(volume.lost_pages(), 0);
     }
+  }
+
+  bool lacks_only_room_to_spread(CheckedVolume& volume) {
+    const Candidates donors = cluster_.volume_options().candidates;
+    const auto rack_of = [&](const Address& donor) {
+      return std::ranges::find(*donors, donor, &Candidate::address)->rack;
+    };
+    uint64_t stuck_bytes = 0;
+    for (const StripePlacement& stripe : volume.volume().placement()) {
+      // Copies that stand in for a code leave each donor its last slab.
+      const uint64_t slabs = stripe.shape == volume.volume().protection() ? 1 : 2;
+      bool is_crowded = false;
+      bool has_room = false;
+      for (size_t i = 0; i < cluster_.size(); ++i) {
+        const auto members = std::ranges::count(stripe.donors, (*donors)[i].rack, rack_of);
+        const DonorStats donor = cluster_.donor(i).stats();
+        is_crowded |= members > 1;
+        has_room |= members == 0 && donor.lent_bytes + slabs * kTestSlabSize <= donor.offer_bytes;
+      }
+      stuck_bytes += is_crowded && !has_room ? stripe.stored_bytes : 0;
+    }
+    const VolumeStats stats = volume.stats();
+    return stats.degraded_bytes == stats.crowded_bytes && stats.crowded_bytes == stuck_bytes;
   }
 
   TestCluster cluster_;

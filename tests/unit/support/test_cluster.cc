@@ -80,7 +80,7 @@ VolumeOptions TestCluster::volume_options(std::string_view protection) const {
 }
 
 Site TestCluster::site_of(size_t i) const {
-  const size_t rack = i % shape_.racks;
+  const size_t rack = moved_.contains(i) ? moved_.at(i) : i % shape_.racks;
   return {fmt::format("host{}", i), fmt::format("rack{}", rack),
           shape_.zones == 0 ? "" : fmt::format("zone{}", rack % shape_.zones)};
 }

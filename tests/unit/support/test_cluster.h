@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -48,6 +49,8 @@ class TestCluster {
   }
   // If it is running, it crashes first.
   void start(size_t i);
+  // From its next start.
+  void move_to_rack(size_t i, size_t rack) { moved_[i] = rack; }
   // Sets `report` when done.
   void reclaim_all(size_t i, std::optional<ReclaimReport>& report);
 
@@ -64,6 +67,7 @@ class TestCluster {
   uint64_t total(uint64_t DonorStats::*field) const;
 
   ClusterShape shape_;
+  std::map<size_t, size_t> moved_;
   sim::World world_;
   std::deque<sim::Machine> machines_;
   std::vector<std::unique_ptr<Donor>> donors_;
