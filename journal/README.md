@@ -4,7 +4,8 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 is that of the version and the machine that its file names. [`docs/`](../docs/architecture.md) says how
 things are now.
 
-Older entries use the pager's earlier names. Room, warden, census, brake and guardian are now the memory budget,
+The userfaultfd pager [has been removed](removing-the-pager.md). Its entries stay, and the files that they name are in commit 2642cefe.
+Older ones use its earlier names. Room, warden, census, brake and guardian are now the memory budget,
 limit monitor, process scanner, throttle and watchdog; to adopt, watch and hold are to attach, register and stop
 with ptrace; a sweep, departure and vetting are a region reclaim, eviction batch and reference check; a shadow,
 sentry and lone fault are a pinned handler, the starvation monitor and a random fault; and the doorbell, nursery
@@ -34,6 +35,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 
 | | |
 |---|---|
+| [removing-the-pager](removing-the-pager.md) | Why there is one engine, what users lose, and how a running pager gets through the upgrade. |
 | [default-engine](default-engine.md) | Why swap is the default, which hosts only lend, and what the change costs. |
 | [swap-server](swap-server.md) | Who restarts the server, and who turns swap on and off. |
 | [transports](transports.md) | ublk and NBD devices that outlive their server, and a hundred kills on each transport. |
@@ -49,7 +51,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [swap-engine-tried](swap-engine-tried.md) | What a user who wrote none of it tried, and what broke. |
 | [swap-engine-checked](swap-engine-checked.md) | Whether the hazards, the review's cases, the audit and the soak hold the swap engine too. |
 
-## The pager: being right
+## The former pager: being right
 
 | | |
 |---|---|
@@ -63,7 +65,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [holding-the-limit](holding-the-limit.md) | Growth that the pager cannot gate. |
 | [cgroup-v2](cgroup-v2.md) | Why `memory.high` is not a brake. |
 
-## The pager: being fast
+## The former pager: being fast
 
 | | |
 |---|---|

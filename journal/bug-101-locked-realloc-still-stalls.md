@@ -1,6 +1,6 @@
 # Bug 101: extending locked memory still hung in a process that shares the memory, and stalled on cgroup v2
 
-Status: partly fixed. Found by: an independent tester, in the fix of [bug 96](bug-96-realloc-of-locked-memory-hangs.md).
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester, in the fix of [bug 96](bug-96-realloc-of-locked-memory-hangs.md).
 
 **The hang.** The pager looked for the thread that waits inside `mremap` only in its own process. It now looks in all that share the memory.
 

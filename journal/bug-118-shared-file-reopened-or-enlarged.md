@@ -1,6 +1,6 @@
 # Bug 118: A shared mapping's file read zeros after the last `munmap`, and hung the program once enlarged
 
-Status: partly fixed. Found by: a test of the fix of [bug 29](bug-29-map-files-read-zeros.md).
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: a test of the fix of [bug 29](bug-29-map-files-read-zeros.md).
 
 **How it showed.** Both need the privilege to use `/proc/PID/map_files`.
 

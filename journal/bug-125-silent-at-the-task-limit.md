@@ -1,6 +1,6 @@
 # Bug 125: at a `pids.max` shared with its pager, a job hung and nothing was logged
 
-Status: partly fixed. Found by: an independent tester, attacking the fixes of bugs 11 and 73.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester, attacking the fixes of bugs 11 and 73.
 
 **How it showed.** The pager waited for room for a thread, as the fix of [bug 73](bug-73-no-room-for-a-thread.md) has it do, but its warning never appeared.
 

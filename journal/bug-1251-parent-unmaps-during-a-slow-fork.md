@@ -1,6 +1,6 @@
 # Bug 1251: under the pager, a child reads zeros in shared memory that its parent unmapped during the fork
 
-Status: partly fixed. Found by: an independent check of the fix of [bug 1140](bug-1140-child-of-a-slow-fork-read-zeros.md), of which it is a remainder.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent check of the fix of [bug 1140](bug-1140-child-of-a-slow-fork-read-zeros.md), of which it is a remainder.
 
 **How it showed.** A fork that began before the pager attached is held up after it has copied the memory. Another thread unmaps an anonymous shared mapping, which a third process still has. The child read zeros there, in silence.
 It was seen only with a fork that was held up on purpose.

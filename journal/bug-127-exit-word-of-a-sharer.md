@@ -1,6 +1,6 @@
 # Bug 127: the exit word of a CLONE_VM process was never cleared
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **Cause.** The fix of [bug 50](bug-50-dead-owners-mutex-stayed-locked.md) looked at a process's threads, but not at the other processes in its memory. Such a word went cold, and
 an exit waits for no pager.

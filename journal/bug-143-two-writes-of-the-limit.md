@@ -1,6 +1,6 @@
 # Bug 143: two quick writes of the limit got a container killed far below its total
 
-Status: partly fixed. Found by: an independent tester, attacking the fix of bug 60.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester, attacking the fix of bug 60.
 
 **How it showed.** The owner of a container with `spillway.memory` wrote 160M and, up to 300 us later, 1G. The total stayed 160M, and the container was killed. With the same
 value written again and again, the pager once took the resident size for the total.

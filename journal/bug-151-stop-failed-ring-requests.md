@@ -1,6 +1,6 @@
 # Bug 151: an io_uring request failed with `EINTR` though no signal was sent
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **How it showed.** An `IORING_OP_SPLICE` from an idle socket waited while the program filled its memory, and completed with `EINTR`, or with a short count.
 

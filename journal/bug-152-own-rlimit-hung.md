@@ -1,6 +1,6 @@
 # Bug 152: a program that had reached its own `RLIMIT_DATA` or `RLIMIT_AS` hung
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **How it showed.** A program allocated until `malloc` failed, and then used what it had. It stood still at the container's limit, with no line that named the cause.
 

@@ -1,6 +1,6 @@
 # Bug 170: a record in the middle of a `recvmmsg(MSG_WAITALL)` comes back short
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **Now:** the call is refused. See [refusing calls](refusing-calls.md). Under `attach` a process is stopped before it has that filter, and there the pager [closes the gaps](#closing-the-gaps-at-the-first-stop).
 

@@ -1,6 +1,6 @@
 # Bug 171: `io_uring_enter` returns before its completion, and a peek came back short
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **Cause.** Both return a count, rather than `EINTR`, when a stop ends their wait, and the pager knew neither.
 

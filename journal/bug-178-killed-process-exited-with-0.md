@@ -1,6 +1,6 @@
 # Bug 178: a process that its seccomp filter killed reported success
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **Cause.** `SECCOMP_RET_KILL_THREAD` takes the process with it only if the thread is the last, and the helper was still there. The pager then had the helper exit with the first
 thread's exit code, which for a signal is 0.

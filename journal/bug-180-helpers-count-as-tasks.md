@@ -1,6 +1,6 @@
 # Bug 180: a job's forks fail at half of its `RLIMIT_NPROC` or `pids.max`
 
-Status: open. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: open. Found by: an independent tester.
 
 **How it shows.** A paged job forks 30 idle workers under an `RLIMIT_NPROC` of 40, and the twentieth fork fails with `EAGAIN`. By reading, so it is with `pids.max`.
 

@@ -1,6 +1,6 @@
 # Bug 189: extending locked memory hung for good if another thread forked meanwhile
 
-Status: partly fixed. Found by: reading the fix of [bug 96](bug-96-realloc-of-locked-memory-hangs.md).
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: reading the fix of [bug 96](bug-96-realloc-of-locked-memory-hangs.md).
 
 **Cause.** That fix filled the pages through the fork barrier, which the event of `mremap` does not hinder. But a fork does, and the pager lets no fork past the
 barrier until the layout is at rest, which it is not until the pages have been filled.

@@ -1,6 +1,6 @@
 # Bug 217: on cgroup v2, a paused container was set running by its pager
 
-Status: partly fixed. Found by: an independent tester, attacking the fix of bug 49.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester, attacking the fix of bug 49.
 
 **How it showed.** The pager was stopped, and the watchdog froze the container near its limit. The owner then paused it. When the pager ran again, so did the container.
 

@@ -1,6 +1,6 @@
 # Bug 218: `runc pause` fails while a system call waits for a page
 
-Status: open. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: open. Found by: an independent tester.
 
 **How it showed.** `dd bs=100M` ran under 64 MiB on cgroup v1, and its pager was stopped. `runc pause` said "unable to freeze" in 4 runs of 5, and in 3 of 4 on 233727e. With a running pager it
 worked. On 6.12 with cgroup v2, the same scene was still not frozen after 11 s, in one run. Nothing is lost, and the container runs on. Silent donors should do the same; that was not tried.

@@ -1,6 +1,6 @@
 # Bug 224: a process at its `RLIMIT_AS` still hung, if it was another user's or a forked child
 
-Status: partly fixed. Found by: an independent tester, attacking the fix of bug 152.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester, attacking the fix of bug 152.
 
 Only a pager without `CAP_SYS_RESOURCE` is affected.
 

@@ -1,6 +1,6 @@
 # Bug 254: the signal for a parent's death came twice, or only while the parent still seemed alive
 
-Status: open. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: open. Found by: an independent tester.
 
 **How it shows.** A child has asked for `PR_SET_PDEATHSIG`, and its paged parent of one thread exits. In about three deaths of four the signal comes while `getppid()` is unchanged. It then comes again, unless the
 parent was root: a child that takes the first for a mere thread's exit then never notices.

@@ -1,6 +1,6 @@
 # Bug 255: `setpriority` of a process group failed with `EPERM`
 
-Status: open. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: open. Found by: an independent tester.
 
 **How it shows.** A process gets its helper while it is root, and then lacks `CAP_SYS_NICE`. `setpriority(PRIO_PGRP)` sets the value of the program's threads, but fails, and `getpriority` gives the helper's.
 

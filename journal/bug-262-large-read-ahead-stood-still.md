@@ -1,6 +1,6 @@
 # Bug 262: on a disk with a very large read-ahead, one read of a file stood still
 
-Status: partly fixed. Found by: an independent tester. It is what the fix of [bug 199](bug-199-child-read-thrashes.md) had left.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester. It is what the fix of [bug 199](bug-199-child-read-thrashes.md) had left.
 
 **Cause.** The pager leaves about a reserve of page cache. With 32 or 64 MiB of read-ahead, each read-ahead dropped its own first pages, and the call gained a page at a time.
 

@@ -1,6 +1,6 @@
 # Bug 28: `pagemap` called written pages empty
 
-Status: partly fixed. Found by: an outside review of b583d3d.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an outside review of b583d3d.
 
 **Cause.** A cold page had no entry in the page table. A process that had `/proc/PID/pagemap` open was not paged, but the pager looked only when it attached.
 

@@ -1,6 +1,6 @@
 # Bug 281: a job whose limit was mostly page tables stood still for half a minute
 
-Status: open. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: open. Found by: an independent tester.
 
 **How it shows.** Under a limit of 64M, a process has 30 children, each with 1.7 MiB of page tables. They are stopped, with a warning, for up to 30 s. Then the job goes on, and ends well in every run seen.
 

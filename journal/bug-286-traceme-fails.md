@@ -1,6 +1,6 @@
 # Bug 286: `PTRACE_TRACEME` in a newborn child failed with `EPERM`
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **How it showed.** A paged process forks, and the child asks to be traced, as those of `gdb` and `strace` do. On 7fd321d, 13 calls of 10,372 failed; with nothing paged, none of 1,738.
 In about 20 starts under pressure, `gdb` once reported the error and once hung.

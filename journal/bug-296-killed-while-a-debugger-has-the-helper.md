@@ -1,6 +1,6 @@
 # Bug 296: on cgroup v2, a program was killed at its limit while a debugger had its helper
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **How it showed.** On 6.12, a tracer stopped the helper of a growing program for 0.8 or 2.5 s, and the kernel's OOM killer ended the program, in 5 runs of 26. On 7fd321d it did in 2 of 25.
 

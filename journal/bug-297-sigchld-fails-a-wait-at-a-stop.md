@@ -1,6 +1,6 @@
 # Bug 297: an ignored `SIGCHLD` failed another thread's wait with `EINTR`
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **How it showed.** One thread starts children and waits for them, others are in `epoll_wait`, and the program has no handler. With over a hundred stops a second, the waiters got `EINTR` now and then.
 

@@ -1,6 +1,6 @@
 # Bug 30: a core was cut short, empty, or had zeros for cold pages
 
-Status: partly fixed. Found by: an outside review of b583d3d.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an outside review of b583d3d.
 
 **How it showed.** The kernel gave up on a core, and the pager logged "the file cannot be found" and left it short. A crash while the pager
 was paused left zeros for the cold pages. With a running pager, 4 of 146 crashes during a burst of growth on crowded cores left an empty file, and a young

@@ -1,6 +1,6 @@
 # Bug 310: a paged process that was moved into another paged container was killed
 
-Status: open. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: open. Found by: an independent tester.
 
 **How it shows.** The id of a paged process is written into another limited cgroup that has a pager. Once the process fills that limit, it stands still for about 10 s, and that container is killed. No byte is wrong.
 The inner of two pagers on a cgroup and its child is refused in the same way.

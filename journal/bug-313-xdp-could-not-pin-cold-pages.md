@@ -1,6 +1,6 @@
 # Bug 313: `XDP_UMEM_REG` failed with `EFAULT` on cold or untouched pages
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **Cause.** The call pins its pages for writing without letting go of the address space's lock, so it cannot wait for a pager. That is the cause of bug 59's `EIO` from `/proc/PID/mem` too.
 

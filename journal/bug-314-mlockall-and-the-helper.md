@@ -1,6 +1,6 @@
 # Bug 314: without privilege, `mlockall` failed, or kept the process from being paged
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **How it showed.** A process of 3 MiB got `ENOMEM` from `mlockall(MCL_CURRENT)` once it had a helper. One that had called `mlockall(MCL_FUTURE)` could not be given a helper, and was killed at its limit.
 

@@ -1,6 +1,6 @@
 # Bug 315: on cgroup v2, a server was killed once its unread sockets had taken the whole limit
 
-Status: open. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: open. Found by: an independent tester.
 
 **How it shows.** A server with 500 clients kept up under a limit of 64 MiB. Its donors paused for 15 s while it waited for a page, and its receive queues filled. The evictor sent all of its
 memory away to make room for them. When the donors were back there was no room for the page that it needed in order to read, and the pager killed it, with a message. A server that merely reads late ends the same way.

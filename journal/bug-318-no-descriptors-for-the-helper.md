@@ -1,6 +1,6 @@
 # Bug 318: a process with a tiny `RLIMIT_NOFILE` was killed at its limit
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **Cause.** The helper has a table of its own, but the process's limit. It needs the descriptors 0 to 3 while it is set up, and opens none afterwards.
 

@@ -1,6 +1,6 @@
 # Bug 319: sealed read-only memory is not paged
 
-Status: open. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: open. Found by: an independent tester.
 
 **Now:** no unwritable private memory is paged, sealed or not. See [refusing calls](refusing-calls.md).
 

@@ -1,6 +1,6 @@
 # Bug 32: a small container took a GiB of its host, through its pager
 
-Status: partly fixed. Found by: an outside review of b583d3d.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an outside review of b583d3d.
 
 **How it showed.** A container of 64 MiB touched and discarded one page in each of 100,000 regions and then forked; its pager grew to
 1 GiB. Another had children dump core on a tmpfs, and so held 1 GiB of files that were charged to the pager's cgroup.

@@ -1,6 +1,6 @@
 # Bug 321: a program that fitted its limit all but stood still beside memory that cannot be paged
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **How it showed.** Under a limit of 64 MiB, a program with 52 MiB of locked memory, or of a written private file mapping, and a heap of 4 MiB took 39 s or more
 over what takes a second without a pager. Nothing was logged.

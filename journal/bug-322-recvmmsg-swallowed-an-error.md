@@ -1,6 +1,6 @@
 # Bug 322: a stop during `recvmmsg` swallowed the socket's error
 
-Status: partly fixed. Found by: an independent tester, by reading.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester, by reading.
 
 **How it showed.** A `recvmmsg` on a connected UDP socket had one datagram of two when the pager stopped it. An `ECONNREFUSED` came during the stop, and no call ever reported it.
 

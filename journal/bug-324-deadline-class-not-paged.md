@@ -1,6 +1,6 @@
 # Bug 324: a `SCHED_DEADLINE` process was not paged
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **How it showed.** The log blamed `RLIMIT_NPROC` or `pids.max`, and the process was killed at its limit.
 

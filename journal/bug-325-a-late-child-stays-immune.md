@@ -13,6 +13,8 @@ Status: partly fixed. Found by: an independent tester, in a test of the fixes of
 **What is left.** A fork that is made to last longer than the second. Looking for good would undo every lower score that a privileged parent gives, such as systemd's `OOMScoreAdjust`.
 The watchdog, which shields a container whose pager is stopped, still looks only once. Left to try: keeping the shield's record for good, and correcting only the children of those that were inside a fork when it was lowered.
 
+**Since [the pager's removal](removing-the-pager.md)** only the adviser's guard raises that shield, while a limit is written to a container that is waiting for swap.
+
 **Tests.** Two unit tests of `OomShield`, for a child that turns up just after the scores were put back, and just before the next throttle. They use a call that the fix adds, so they were not run without it.
-`pager/test_oom_shield.py` is the expected failure. It stands in for the slow fork with a list of processes; a scene with a real one was begun, and not got to work.
+`swap/test_container_units.py` is the expected failure. It stands in for the slow fork with a list of processes; a scene with a real one was begun, and not got to work.
 On Linux 6.12 the tester's program left no process immune in the runs that ended afterwards, 2 of them, which is too few to prove much.

@@ -1,6 +1,6 @@
 # Bug 327: a container hung after `MADV_KEEPONFORK` on every mapping and a `fork`
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **Cause.** The pager knows an address space by a name that it writes into a page there, which a fork wipes. The advice undid that, so the child passed for its parent, got no helper, and filled the limit
 with pages that could not leave.

@@ -1,6 +1,6 @@
 # Bug 328: an io_uring's reads into new memory fail at the limit
 
-Status: partly fixed. Found by: attacking the fix of [bug 151](bug-151-stop-failed-ring-requests.md).
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: attacking the fix of [bug 151](bug-151-stop-failed-ring-requests.md).
 
 **How it shows.** A program gives a ring reads that its workers carry out, from the page cache or `/dev/zero`, into memory that it has just mapped and that is larger than the limit. Some complete with a short count, which is true, or with `EFAULT`.
 So it is on Linux 6.12 with cgroup v2.

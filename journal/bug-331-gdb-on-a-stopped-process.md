@@ -1,6 +1,6 @@
 # Bug 331: `gdb` on a stopped process hung the container
 
-Status: partly fixed. Found by: an independent tester, attacking the fix of [bug 284](bug-284-gdb-hangs-after-letting-the-helper-go.md).
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester, attacking the fix of [bug 284](bug-284-gdb-hangs-after-letting-the-helper-go.md).
 
 **How it showed.** After `kill -STOP` and `gdb -p`, a neighbour that needed room stood still for good.
 

@@ -1,6 +1,6 @@
 # Bug 337: `mlockall` could cost a process its helper for good, and can fail with `EINTR`
 
-Status: partly fixed. Found by: an independent tester, attacking the fix of [bug 314](bug-314-mlockall-and-the-helper.md), which caused it.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester, attacking the fix of [bug 314](bug-314-mlockall-and-the-helper.md), which caused it.
 
 **How it showed.** A small unprivileged process at its `RLIMIT_NPROC` or `RLIMIT_NOFILE`, or after `unshare(CLONE_NEWPID)`, called `mlockall(MCL_CURRENT)`, and was later held at its limit. Beside a timer of 10 ms, 1 to 7 calls of 100 failed with `EINTR`, even as root.
 

@@ -1,6 +1,6 @@
 # Bug 342: beside much locked memory, bursts met the limit and calls failed
 
-Status: partly fixed. Found by: an independent tester, attacking the fix of [bug 321](bug-321-reserve-crowds-out-a-small-heap.md), which caused it.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester, attacking the fix of [bug 321](bug-321-reserve-crowds-out-a-small-heap.md), which caused it.
 
 **How it showed.** With 88 of 128 MiB locked, on crowded cores, and a pager without real-time priority, 15 of 64 bursts met the limit, against none before. Another thread's `pipe` then failed with `ENFILE`. With that priority, none of 60 did.
 

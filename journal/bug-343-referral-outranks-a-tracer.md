@@ -1,6 +1,6 @@
 # Bug 343: a referred call gets past the program's own `SECCOMP_RET_TRACE`
 
-Status: open. Found by: following a lead of [bug 305](bug-305-helper-taken-over-while-confined.md).
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: open. Found by: following a lead of [bug 305](bug-305-helper-taken-over-while-confined.md).
 
 **How it showed.** A program's filter handed `unshare` to a tracer, and there was none. Without a pager, and with `--trust-io-uring`, `unshare(CLONE_NEWUSER)` failed with `ENOSYS`. Under `run` it succeeded.
 So a sandbox that decides by such a tracer is not asked, and `strace --seccomp-bpf` would not show the call.

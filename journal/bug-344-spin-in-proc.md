@@ -1,6 +1,6 @@
 # Bug 344: a process stayed "stopped with ptrace until the pager has attached" for ever, after it had exited
 
-Status: partly fixed.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed.
 Found by: a stress test in the Linux 6.12 guest, once in about fifty runs. 32d0031 has it too.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # Bug 345: on a host with FUSE or NFS, a shell was not told that `run` had stopped
 
-Status: partly fixed. Found by: the project's own tests.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: the project's own tests.
 
 **How it showed.** `test_fg_resumes_a_job_whose_loan_was_called[4-orphan]` hung once. The pager had stopped itself after a loan, but its shell took it for
 running, so `fg` sent no `SIGCONT`. 200 more runs did not hang.

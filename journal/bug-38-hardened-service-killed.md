@@ -1,6 +1,6 @@
 # Bug 38: a hardened service died of SIGSYS far below its limit
 
-Status: partly fixed. Found by: an outside review of b583d3d.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an outside review of b583d3d.
 
 **How it showed.** A service with `SystemCallFilter=~@privileged` was killed as soon as the pager attached.
 

@@ -1,6 +1,6 @@
 # Bug 43: glibc aborted a thread that waited for a priority-inheriting mutex
 
-Status: partly fixed. Found by: an outside review of b583d3d.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an outside review of b583d3d.
 
 **Cause.** `FUTEX_LOCK_PI`, its kin and `FUTEX_WAKE_OP` fault their word in by `fixup_user_fault`, in a way that allows no retry, and a userfaultfd refuses
 such a fault. So they give `EFAULT` if the word is out. A mutex went cold while a thread slept on it, and a stop or a signal then made the wait start again.

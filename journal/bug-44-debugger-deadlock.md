@@ -1,6 +1,6 @@
 # Bug 44: `gdb -p` inside a container deadlocked all of it
 
-Status: partly fixed. Found by: an outside review of b583d3d.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an outside review of b583d3d.
 
 **Now:** no page gets a copy after 3 s, so the hang that remains can come under `attach` too. The hook has no reference check from Linux 6.13 on. See [refusing calls](refusing-calls.md). What follows is from before that.
 

@@ -1,6 +1,6 @@
 # Bug 46: short of descriptors, `fork` hung and the watchdog could not kill
 
-Status: partly fixed. Found by: an outside review of b583d3d.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an outside review of b583d3d.
 
 This is the side of the pager and its watchdog.
 

@@ -1,6 +1,6 @@
 # Bug 49: a paused or starved pager made system calls fail, or had its container killed
 
-Status: partly fixed. Found by: an outside review of b583d3d.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an outside review of b583d3d.
 
 **How it showed.** With its pager stopped for 3 s, a job on cgroup v1 ran into its limit, and `read` failed with `EFAULT`. On v2 a large
 call that had begun was OOM-killed. Small containers under the hook could be killed by a burst of huge pages.

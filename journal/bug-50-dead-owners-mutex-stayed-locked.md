@@ -1,6 +1,6 @@
 # Bug 50: a dead owner's robust mutex stayed locked, and an exit word was never cleared
 
-Status: partly fixed. Found by: an outside review of b583d3d.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an outside review of b583d3d.
 
 **Cause.** A userfaultfd refuses the faults of an exiting thread, so the words that it writes must be in. The pager listed them and then moved pages while
 the program ran on, so a thread could lock a mutex in between and exit before it was back. The list could be 10 ms old. In shared memory,

@@ -1,6 +1,6 @@
 # Bug 54: writing a container's limit during a local loan killed it, or failed
 
-Status: partly fixed. Found by: an outside review of b583d3d.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an outside review of b583d3d.
 
 **How it showed.** A loan raises the cgroup's limit. When systemd wrote its own limit again, cgroup v2 killed the container. On v1,
 `runc update` from 128 to 160 MiB failed with `EBUSY`.

@@ -1,6 +1,6 @@
 # Bug 59: valid calls failed or came back short
 
-Status: partly fixed. Found by: an outside review of b583d3d.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an outside review of b583d3d.
 
 | call | cause | now | left |
 |---|---|---|---|

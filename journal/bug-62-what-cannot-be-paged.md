@@ -1,6 +1,6 @@
 # Bug 62: what cannot be paged is killed at the limit, and some calls are banned
 
-Status: partly fixed. Found by: an outside review of b583d3d.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an outside review of b583d3d.
 
 Memfds, tmpfs, System V segments and written pages of private file mappings stay resident. So does a process that the pager cannot enter: one
 with an io_uring under `attach`, one that has changed the PID namespace of its children and may not change it back, or one that may have no more threads. If that fills the limit, the

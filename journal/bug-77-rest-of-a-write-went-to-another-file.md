@@ -1,6 +1,6 @@
 # Bug 77: the rest of a blocked write went to another file
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **How it showed.** A thread was blocked in `write` to a pipe, and another pointed the descriptor at a file with `dup2`. After a stop, the call
 returned its whole count, but most of the bytes were in the file.

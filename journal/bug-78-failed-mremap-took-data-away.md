@@ -1,6 +1,6 @@
 # Bug 78: a failed mremap had moved part of the block away
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **Cause.** The head of a block that is mapped afresh is a mapping of its own under a pager ([bug 59](bug-59-valid-calls-failed.md)). It merges with the rest only if it is
 registered before anything touches it. Linux 6.17 and later move several mappings one by one, refuse at the first that is registered, and undo nothing.

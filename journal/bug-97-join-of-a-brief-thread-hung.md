@@ -1,6 +1,6 @@
 # Bug 97: the join of a brief thread hung
 
-Status: partly fixed. Found by: the soak, in which the random model hung in 1 of 22 runs under load.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: the soak, in which the random model hung in 1 of 22 runs under load.
 
 **Cause,** as far as a hazard could repeat it; the hung process itself was not examined. The model gives its threads stacks in its heap. A thread
 that started after the pager's last look, and exited after the move, found its record out, and the kernel could not clear the word that `pthread_join` waits on.

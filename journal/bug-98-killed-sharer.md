@@ -1,6 +1,6 @@
 # Bug 98: a process that shared the memory was killed inside a call, and cold pages read as zeros
 
-Status: partly fixed. Found by: an independent tester.
+Status: ended by [the pager's removal](removing-the-pager.md), and not fixed. Until then: partly fixed. Found by: an independent tester.
 
 **Now:** `clone` makes a sharer only with `CLONE_VFORK` or `CLONE_UNTRACED`. What is left takes one of those that calls `mremap`. See [refusing calls](refusing-calls.md). What follows is from before that.
 

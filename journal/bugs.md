@@ -7,83 +7,24 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 
 | | | what first showed |
 |---|---|---|
-| [28](bug-28-pagemap-calls-cold-pages-empty.md) | partly fixed | `pagemap` called written pages empty |
-| [30](bug-30-cut-short-core-not-finished.md) | partly fixed | A core was cut short, empty, or had zeros for cold pages |
-| [32](bug-32-pager-takes-host-memory.md) | partly fixed | A small container took a GiB of its host, through its pager |
-| [38](bug-38-hardened-service-killed.md) | partly fixed | A hardened service died of SIGSYS far below its limit |
-| [43](bug-43-priority-inheriting-mutex-aborted.md) | partly fixed | Glibc aborted a thread that waited for a priority-inheriting mutex |
-| [44](bug-44-debugger-deadlock.md) | partly fixed | `gdb -p` inside a container deadlocked all of it |
-| [46](bug-46-pager-out-of-descriptors.md) | partly fixed | Short of descriptors, `fork` hung and the watchdog could not kill |
-| [49](bug-49-paused-pager-fails-calls.md) | partly fixed | A paused or starved pager made system calls fail, or had its container killed |
-| [50](bug-50-dead-owners-mutex-stayed-locked.md) | partly fixed | A dead owner's robust mutex stayed locked, and an exit word was never cleared |
-| [54](bug-54-limit-written-during-a-loan.md) | partly fixed | Writing a container's limit during a local loan killed it, or failed |
 | [57](bug-57-missed-release-message.md) | partly fixed | A dead container's slabs stayed for an hour if its one release message was missed |
 | [58](bug-58-local-loan-is-late.md) | partly fixed | A local loan was not back in 2 s |
-| [59](bug-59-valid-calls-failed.md) | partly fixed | Valid calls failed or came back short |
-| [62](bug-62-what-cannot-be-paged.md) | partly fixed | What cannot be paged is killed at the limit, and some calls are banned |
-| [77](bug-77-rest-of-a-write-went-to-another-file.md) | partly fixed | The rest of a blocked write went to another file |
-| [78](bug-78-failed-mremap-took-data-away.md) | partly fixed | A failed mremap had moved part of the block away |
-| [97](bug-97-join-of-a-brief-thread-hung.md) | partly fixed | The join of a brief thread hung |
-| [98](bug-98-killed-sharer.md) | partly fixed | A process that shared the memory was killed inside a call, and cold pages read as zeros |
-| [101](bug-101-locked-realloc-still-stalls.md) | partly fixed | Extending locked memory still hung in a process that shares the memory, and stalled on cgroup v2 |
-| [118](bug-118-shared-file-reopened-or-enlarged.md) | partly fixed | A shared mapping's file read zeros after the last `munmap`, and hung the program once enlarged |
-| [125](bug-125-silent-at-the-task-limit.md) | partly fixed | At a `pids.max` shared with its pager, a job hung and nothing was logged |
-| [127](bug-127-exit-word-of-a-sharer.md) | partly fixed | The exit word of a CLONE_VM process was never cleared |
 | [140](bug-140-audit-misses-its-time.md) | open | Programs that keep rewriting their memory outlast the audit's 180 s |
-| [143](bug-143-two-writes-of-the-limit.md) | partly fixed | Two quick writes of the limit got a container killed far below its total |
-| [151](bug-151-stop-failed-ring-requests.md) | partly fixed | An io_uring request failed with `EINTR` though no signal was sent |
-| [152](bug-152-own-rlimit-hung.md) | partly fixed | A program that had reached its own `RLIMIT_DATA` or `RLIMIT_AS` hung |
 | [169](bug-169-own-swap-on-the-device.md) | partly fixed | A host's own swap on `spillway device` can deadlock |
-| [170](bug-170-recvmmsg-left-a-gap.md) | partly fixed | A record in the middle of a `recvmmsg(MSG_WAITALL)` comes back short |
-| [171](bug-171-waits-ended-early.md) | partly fixed | `io_uring_enter` returns before its completion, and a peek came back short |
-| [178](bug-178-killed-process-exited-with-0.md) | partly fixed | A process that its seccomp filter killed reported success |
 | [179](bug-179-run-swallows-signals.md) | partly fixed | `run` swallowed a hangup and an inherited alarm, and doubles a signal that is sent to its group |
-| [180](bug-180-helpers-count-as-tasks.md) | open | A job's forks fail at half of its `RLIMIT_NPROC` or `pids.max` |
-| [189](bug-189-locked-growth-beside-a-fork.md) | partly fixed | Extending locked memory hung for good if another thread forked meanwhile |
 | [198](bug-198-rolled-back-disk-keeps-the-dead.md) | partly fixed | A donor's disk that was rolled back brought back a dead volume's slabs, and its drain never ended |
 | [207](bug-207-late-repairs.md) | partly fixed | A repair can take over 30 s |
-| [217](bug-217-pause-is-undone.md) | partly fixed | On cgroup v2, a paused container was set running by its pager |
-| [218](bug-218-pause-fails.md) | open | `runc pause` fails while a system call waits for a page |
-| [224](bug-224-address-limit-still-hung.md) | partly fixed | A process at its `RLIMIT_AS` still hung, if it was another user's or a forked child |
-| [254](bug-254-parent-death-signal.md) | open | The signal for a parent's death came twice, or only while the parent still seemed alive |
-| [255](bug-255-priority-of-a-group.md) | open | `setpriority` of a process group failed with `EPERM` |
-| [262](bug-262-large-read-ahead-stood-still.md) | partly fixed | On a disk with a very large read-ahead, one read of a file stood still |
 | [272](bug-272-loan-on-crowded-cores.md) | open | A local loan is late on crowded cores |
 | [273](bug-273-a-pager-for-each-of-a-containers-cgroups.md) | partly fixed | Under `attach_under`, each cgroup that a container had made for itself got a pager and a borrow limit |
-| [281](bug-281-held-while-shared-pages-trickle-out.md) | open | A job whose limit was mostly page tables stood still for half a minute |
-| [286](bug-286-traceme-fails.md) | partly fixed | `PTRACE_TRACEME` in a newborn child failed with `EPERM` |
-| [296](bug-296-killed-while-a-debugger-has-the-helper.md) | partly fixed | On cgroup v2, a program was killed at its limit while a debugger had its helper |
-| [297](bug-297-sigchld-fails-a-wait-at-a-stop.md) | partly fixed | An ignored `SIGCHLD` failed another thread's wait with `EINTR` |
 | [300](bug-300-a-container-whose-cgroups-have-no-limit.md) | partly fixed | Under `attach_under`, a container with all its processes in limitless cgroups of its own got no pager |
-| [310](bug-310-process-moved-between-pagers.md) | open | A paged process that was moved into another paged container was killed |
-| [313](bug-313-xdp-could-not-pin-cold-pages.md) | partly fixed | `XDP_UMEM_REG` failed with `EFAULT` on cold or untouched pages |
-| [314](bug-314-mlockall-and-the-helper.md) | partly fixed | Without privilege, `mlockall` failed, or kept the process from being paged |
-| [315](bug-315-unread-sockets-fill-the-limit.md) | open | On cgroup v2, a server was killed once its unread sockets had taken the whole limit |
-| [318](bug-318-no-descriptors-for-the-helper.md) | partly fixed | A process with a tiny `RLIMIT_NOFILE` was killed at its limit |
-| [319](bug-319-sealed-read-only-memory.md) | open | Sealed read-only memory is not paged |
-| [321](bug-321-reserve-crowds-out-a-small-heap.md) | partly fixed | A program that fitted its limit all but stood still beside memory that cannot be paged |
-| [322](bug-322-recvmmsg-swallowed-an-error.md) | partly fixed | A stop during `recvmmsg` swallowed the socket's error |
-| [324](bug-324-deadline-class-not-paged.md) | partly fixed | A `SCHED_DEADLINE` process was not paged |
 | [325](bug-325-a-late-child-stays-immune.md) | partly fixed | On cgroup v2, a process that kept forking stayed immune to the OOM killer |
-| [327](bug-327-child-bore-its-parents-name.md) | partly fixed | A container hung after `MADV_KEEPONFORK` on every mapping and a `fork` |
-| [328](bug-328-ring-workers-outrun-the-limit.md) | partly fixed | An io_uring's reads into new memory fail at the limit |
-| [331](bug-331-gdb-on-a-stopped-process.md) | partly fixed | `gdb` on a stopped process hung the container |
-| [337](bug-337-mlockall-cost-a-helper.md) | partly fixed | `mlockall` could cost a process its helper for good, and can fail with `EINTR` |
-| [342](bug-342-smaller-reserve-lost-bursts.md) | partly fixed | Beside much locked memory, bursts met the limit and calls failed |
-| [343](bug-343-referral-outranks-a-tracer.md) | open | A referred call gets past the program's own `SECCOMP_RET_TRACE` |
-| [344](bug-344-spin-in-proc.md) | partly fixed | A process stayed "stopped with ptrace until the pager has attached" for ever, after it had exited |
-| [345](bug-345-a-stop-was-not-reported.md) | partly fixed | On a host with FUSE or NFS, a shell was not told that `run` had stopped |
 | [346](bug-346-full-device-refused-writes.md) | partly fixed | In a full pool, `spillway device` refused writes |
 | [360](bug-360-dead-pages-without-a-sweep.md) | partly fixed | On a kernel that cannot be swept, dead pages stay on donors |
-| [363](bug-363-merged-reads.md) | partly fixed | A lost page fails the reads that were merged with it |
 | [365](bug-365-calls-fail-when-swap-is-full.md) | partly fixed | On cgroup v1, system calls fail when swap is full |
-| [366](bug-366-loop-devices-are-mortal.md) | partly fixed | A loop device dies with the last of Spillway's processes |
 | [367](bug-367-attach-leaves-pages-in-swap.md) | partly fixed | `attach` lets go while pages are still in swap |
-| [370](bug-370-one-large-fallocate.md) | partly fixed | Under the swap engine, one `fallocate` larger than the limit fails, and so can ZGC's start |
 | [380](bug-380-one-slow-processor.md) | partly fixed | Donors fell behind on a host with one slow processor |
 | [410](bug-410-long-waits-amid-kills.md) | probably fixed | On Linux 7.3, a few pages waited over 2 s during a hundred kills of the server. Read-ahead passed `memory.high`, for which the kernel puts a program to sleep for up to 2 s. One run has passed since |
 | [440](bug-440-bursting-threads-get-sigsegv.md) | open | On cgroup v1, threads that burst at a small limit can get `SIGSEGV` |
-| [443](bug-443-deep-ring-crawls.md) | open | Under the swap engine, buffered io_uring with more in flight than the limit does not end in time |
 | [444](bug-444-dead-pages-beside-a-busy-survivor.md) | open | On a busy host that cannot be swept, dead pages stayed over 30 s beside a small survivor |
 | [460](bug-460-renewal-passed-the-limit.md) | partly fixed | On cgroup v2, a renewal takes containers past their limits |
 | [461](bug-461-limit-cannot-be-raised-far.md) | open | On cgroup v1, a limit cannot be raised far past the total |
@@ -99,7 +40,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [843](bug-843-revival-beside-a-hung-disk.md) | partly fixed | A volume could not be revived while its local disk hung |
 | [849](bug-849-pod-limit-stays-raised.md) | partly fixed | A pod's limit stayed raised while the agent ran |
 | [851](bug-851-owners-ban-is-lifted.md) | partly fixed | An owner's `memory.swap.max = 0` is lifted |
-| [922](bug-922-migrating-buffers.md) | partly fixed | A killed server could fail a read while the kernel moved its buffer |
 | [932](bug-932-slow-takeover.md) | open | On slow processors, a takeover stalls pages for over 2 s |
 | [970](bug-970-callers-are-paged.md) | open | On cgroup v2, `run` gets its caller's neighbours paged to other hosts |
 | [982](bug-982-only-the-own-zone-has-room.md) | partly fixed | With no local disk, writes wait while only the own zone has room |
@@ -110,13 +50,11 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1040](bug-1040-exec-reload-fails.md) | open | A service that has a job of `run` inside it cannot start further commands |
 | [1051](bug-1051-server-beside-a-hung-disk.md) | partly fixed | A swap server whose local disk hangs can be neither replaced nor stopped |
 | [1060](bug-1060-limit-stays-raised-without-an-agent.md) | partly fixed | After `swap off` with no agent, a cgroup never gets its own limit back |
-| [1062](bug-1062-a-container-that-fits-is-paged.md) | open | A container that fits is paged while page cache fills its limit |
 | [1063](bug-1063-pinned-memory-waits-for-ever.md) | open | Under the swap engine, a container that pins more than its limit waits for ever |
 | [1064](bug-1064-one-container-takes-all-swap.md) | open | One container can take all of the host's swap, and its neighbours wait |
 | [1065](bug-1065-loans-outlast-the-agent.md) | partly fixed | Under the swap engine, an agent that stops does not call its loans |
 | [1066](bug-1066-no-kill-at-the-total-without-an-agent.md) | open | Under the swap engine, a container can pass its total while the agent is away |
 | [1067](bug-1067-no-disk-and-a-paused-borrower.md) | open | A donor with no disk gets no memory back from a paused borrower |
-| [1068](bug-1068-sigsegv-for-a-lost-page.md) | open | Under the swap engine, a lost page can give `SIGSEGV` in place of `SIGBUS` |
 | [1080](bug-1080-shutdown-tries-swap-off-once.md) | partly fixed | A shutdown whose `swap off` is refused stalls for over seven minutes |
 | [1100](bug-1100-inner-runaway-killed-the-whole.md) | partly fixed | A runaway in a small inner cgroup got its whole container killed |
 | [1150](bug-1150-two-stripes-held-each-others-room.md) | partly fixed | Two degraded stripes held the room for each other's repair |
@@ -132,7 +70,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1222](bug-1222-crowded-for-good-at-the-borrow-limit.md) | partly fixed | At the borrow limit, copies that share a rack never spread again |
 | [1244](bug-1244-loan-past-swap-size.md) | partly fixed | A loan that is larger than the free swap cannot be called |
 | [1247](bug-1247-one-read-into-huge-pages.md) | open | On cgroup v2, large reads into huge pages take a job far past its limit |
-| [1251](bug-1251-parent-unmaps-during-a-slow-fork.md) | partly fixed | Under the pager, a child reads zeros in shared memory that its parent unmapped during the fork |
 | [1253](bug-1253-repair-stays-past-the-borrow-limit.md) | partly fixed | A repair onto larger slabs stays past the borrow limit |
 | [1260](bug-1260-replaced-donor-has-another-name.md) | open | A donor that is replaced under another name is never used |
 | [1261](bug-1261-holder-returns-with-another-slab-size.md) | partly fixed | A holder that returns with another slab size is not repaired |
@@ -151,6 +88,83 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1330](bug-1330-a-guest-stands-still.md) | open | A Linux 7.3 guest stands still amid faults |
 | [1331](bug-1331-a-stalling-donor-slows-reads.md) | open | On a busy host, a donor that stalls slows reads more than promised |
 | [1332](bug-1332-reads-leave-the-rack.md) | open | Under the swap engine, more reads can leave the rack than promised |
+
+## Limits
+
+Only the kernel could end these, or they touch only modelled hosts. [The limits](../docs/limits.md) say why.
+
+| | | what first showed |
+|---|---|---|
+| [363](bug-363-merged-reads.md) | partly fixed | A lost page fails the reads that were merged with it |
+| [366](bug-366-loop-devices-are-mortal.md) | partly fixed | A loop device dies with the last of Spillway's processes |
+| [370](bug-370-one-large-fallocate.md) | partly fixed | Under the swap engine, one `fallocate` larger than the limit fails, and so can ZGC's start |
+| [443](bug-443-deep-ring-crawls.md) | open | Under the swap engine, buffered io_uring with more in flight than the limit does not end in time |
+| [922](bug-922-migrating-buffers.md) | partly fixed | A killed server could fail a read while the kernel moved its buffer |
+| [1062](bug-1062-a-container-that-fits-is-paged.md) | open | A container that fits is paged while page cache fills its limit |
+| [1068](bug-1068-sigsegv-for-a-lost-page.md) | open | Under the swap engine, a lost page can give `SIGSEGV` in place of `SIGBUS` |
+
+## Ended by removal
+
+These were still open in the userfaultfd pager when [it was removed](removing-the-pager.md). None was fixed.
+
+| | what first showed |
+|---|---|
+| [28](bug-28-pagemap-calls-cold-pages-empty.md) | `pagemap` called written pages empty |
+| [30](bug-30-cut-short-core-not-finished.md) | A core was cut short, empty, or had zeros for cold pages |
+| [32](bug-32-pager-takes-host-memory.md) | A small container took a GiB of its host, through its pager |
+| [38](bug-38-hardened-service-killed.md) | A hardened service died of SIGSYS far below its limit |
+| [43](bug-43-priority-inheriting-mutex-aborted.md) | Glibc aborted a thread that waited for a priority-inheriting mutex |
+| [44](bug-44-debugger-deadlock.md) | `gdb -p` inside a container deadlocked all of it |
+| [46](bug-46-pager-out-of-descriptors.md) | Short of descriptors, `fork` hung and the watchdog could not kill |
+| [49](bug-49-paused-pager-fails-calls.md) | A paused or starved pager made system calls fail, or had its container killed |
+| [50](bug-50-dead-owners-mutex-stayed-locked.md) | A dead owner's robust mutex stayed locked, and an exit word was never cleared |
+| [54](bug-54-limit-written-during-a-loan.md) | Writing a container's limit during a local loan killed it, or failed |
+| [59](bug-59-valid-calls-failed.md) | Valid calls failed or came back short |
+| [62](bug-62-what-cannot-be-paged.md) | What cannot be paged is killed at the limit, and some calls are banned |
+| [77](bug-77-rest-of-a-write-went-to-another-file.md) | The rest of a blocked write went to another file |
+| [78](bug-78-failed-mremap-took-data-away.md) | A failed mremap had moved part of the block away |
+| [97](bug-97-join-of-a-brief-thread-hung.md) | The join of a brief thread hung |
+| [98](bug-98-killed-sharer.md) | A process that shared the memory was killed inside a call, and cold pages read as zeros |
+| [101](bug-101-locked-realloc-still-stalls.md) | Extending locked memory still hung in a process that shares the memory, and stalled on cgroup v2 |
+| [118](bug-118-shared-file-reopened-or-enlarged.md) | A shared mapping's file read zeros after the last `munmap`, and hung the program once enlarged |
+| [125](bug-125-silent-at-the-task-limit.md) | At a `pids.max` shared with its pager, a job hung and nothing was logged |
+| [127](bug-127-exit-word-of-a-sharer.md) | The exit word of a CLONE_VM process was never cleared |
+| [143](bug-143-two-writes-of-the-limit.md) | Two quick writes of the limit got a container killed far below its total |
+| [151](bug-151-stop-failed-ring-requests.md) | An io_uring request failed with `EINTR` though no signal was sent |
+| [152](bug-152-own-rlimit-hung.md) | A program that had reached its own `RLIMIT_DATA` or `RLIMIT_AS` hung |
+| [170](bug-170-recvmmsg-left-a-gap.md) | A record in the middle of a `recvmmsg(MSG_WAITALL)` comes back short |
+| [171](bug-171-waits-ended-early.md) | `io_uring_enter` returns before its completion, and a peek came back short |
+| [178](bug-178-killed-process-exited-with-0.md) | A process that its seccomp filter killed reported success |
+| [180](bug-180-helpers-count-as-tasks.md) | A job's forks fail at half of its `RLIMIT_NPROC` or `pids.max` |
+| [189](bug-189-locked-growth-beside-a-fork.md) | Extending locked memory hung for good if another thread forked meanwhile |
+| [217](bug-217-pause-is-undone.md) | On cgroup v2, a paused container was set running by its pager |
+| [218](bug-218-pause-fails.md) | `runc pause` fails while a system call waits for a page |
+| [224](bug-224-address-limit-still-hung.md) | A process at its `RLIMIT_AS` still hung, if it was another user's or a forked child |
+| [254](bug-254-parent-death-signal.md) | The signal for a parent's death came twice, or only while the parent still seemed alive |
+| [255](bug-255-priority-of-a-group.md) | `setpriority` of a process group failed with `EPERM` |
+| [262](bug-262-large-read-ahead-stood-still.md) | On a disk with a very large read-ahead, one read of a file stood still |
+| [281](bug-281-held-while-shared-pages-trickle-out.md) | A job whose limit was mostly page tables stood still for half a minute |
+| [286](bug-286-traceme-fails.md) | `PTRACE_TRACEME` in a newborn child failed with `EPERM` |
+| [296](bug-296-killed-while-a-debugger-has-the-helper.md) | On cgroup v2, a program was killed at its limit while a debugger had its helper |
+| [297](bug-297-sigchld-fails-a-wait-at-a-stop.md) | An ignored `SIGCHLD` failed another thread's wait with `EINTR` |
+| [310](bug-310-process-moved-between-pagers.md) | A paged process that was moved into another paged container was killed |
+| [313](bug-313-xdp-could-not-pin-cold-pages.md) | `XDP_UMEM_REG` failed with `EFAULT` on cold or untouched pages |
+| [314](bug-314-mlockall-and-the-helper.md) | Without privilege, `mlockall` failed, or kept the process from being paged |
+| [315](bug-315-unread-sockets-fill-the-limit.md) | On cgroup v2, a server was killed once its unread sockets had taken the whole limit |
+| [318](bug-318-no-descriptors-for-the-helper.md) | A process with a tiny `RLIMIT_NOFILE` was killed at its limit |
+| [319](bug-319-sealed-read-only-memory.md) | Sealed read-only memory is not paged |
+| [321](bug-321-reserve-crowds-out-a-small-heap.md) | A program that fitted its limit all but stood still beside memory that cannot be paged |
+| [322](bug-322-recvmmsg-swallowed-an-error.md) | A stop during `recvmmsg` swallowed the socket's error |
+| [324](bug-324-deadline-class-not-paged.md) | A `SCHED_DEADLINE` process was not paged |
+| [327](bug-327-child-bore-its-parents-name.md) | A container hung after `MADV_KEEPONFORK` on every mapping and a `fork` |
+| [328](bug-328-ring-workers-outrun-the-limit.md) | An io_uring's reads into new memory fail at the limit |
+| [331](bug-331-gdb-on-a-stopped-process.md) | `gdb` on a stopped process hung the container |
+| [337](bug-337-mlockall-cost-a-helper.md) | `mlockall` could cost a process its helper for good, and can fail with `EINTR` |
+| [342](bug-342-smaller-reserve-lost-bursts.md) | Beside much locked memory, bursts met the limit and calls failed |
+| [343](bug-343-referral-outranks-a-tracer.md) | A referred call gets past the program's own `SECCOMP_RET_TRACE` |
+| [344](bug-344-spin-in-proc.md) | A process stayed "stopped with ptrace until the pager has attached" for ever, after it had exited |
+| [345](bug-345-a-stop-was-not-reported.md) | On a host with FUSE or NFS, a shell was not told that `run` had stopped |
+| [1251](bug-1251-parent-unmaps-during-a-slow-fork.md) | Under the pager, a child reads zeros in shared memory that its parent unmapped during the fork |
 
 ## Fixed
 
@@ -641,3 +655,4 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1310](bug-1310-inner-neighbour.md) | A runaway in one inner service gets another service killed |
 | [1311](bug-1311-inner-restarted-writer.md) | A writer that is started again and again gets its whole container killed |
 | [1312](bug-1312-late-ban-on-writeback.md) | An owner's `memory.zswap.writeback = 0` is lost |
+| [1340](bug-1340-kill-notice-needs-a-new-kernel.md) | Before Linux 6.9, the reason for a kill never reached the container's log |

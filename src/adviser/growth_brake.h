@@ -17,9 +17,7 @@ class GrowthBrake {
  public:
   // An earlier agent may have died halfway through freezing or thawing one that `may_be_frozen`.
   GrowthBrake(const Cgroup& cgroup, bool may_be_frozen)
-      : cgroup_(cgroup),
-        freezer_(cgroup, /*stays_mortal=*/true),
-        state_(may_be_frozen ? kUnknown : kThawed) {}
+      : cgroup_(cgroup), freezer_(cgroup), state_(may_be_frozen ? kUnknown : kThawed) {}
 
   // Call it again and again. It thaws for a moment when a process is sent a signal to end it,
   // since a frozen one cannot even be killed.

@@ -16,15 +16,6 @@ void Histogram::record(Duration duration) {
   longest_ = std::max(longest_, duration);
 }
 
-void Histogram::merge(const Histogram& other) {
-  for (size_t i = 0; i < buckets_.size(); ++i) {
-    buckets_[i] += other.buckets_[i];
-  }
-  count_ += other.count_;
-  total_ += other.total_;
-  longest_ = std::max(longest_, other.longest_);
-}
-
 Duration Histogram::quantile(double fraction) const {
   const auto wanted = static_cast<uint64_t>(std::ceil(fraction * static_cast<double>(count_)));
   uint64_t seen = 0;

@@ -11,7 +11,6 @@ namespace spillway {
 class Histogram {
  public:
   void record(Duration duration);
-  void merge(const Histogram& other);
 
   uint64_t count() const { return count_; }
   Duration total() const { return total_; }

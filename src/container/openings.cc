@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "container/process_memory.h"
 #include "container/procfs.h"
 
 namespace spillway {
@@ -31,7 +30,8 @@ bool opens_to_write(pid_t thread) {
       flags = call->arguments[2];
       break;
     case SYS_openat2:
-      (void)peek_memory(thread, call->arguments[2], std::as_writable_bytes(std::span(&flags, 1)));
+      read_at(open_or_nothing(proc_path(thread, "mem"), O_RDONLY), &flags, sizeof flags,
+              static_cast<off_t>(call->arguments[2]));
       break;
     default:
       break;

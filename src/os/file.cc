@@ -1,14 +1,11 @@
 #include "os/file.h"
 
 #include <fcntl.h>
-#include <linux/openat2.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <array>
-
-#include "os/descriptors.h"
 
 namespace spillway {
 namespace {
@@ -22,24 +19,18 @@ bool is_private_directory(const Path& path) {
 }  // namespace
 
 Fd open_or_nothing(const Path& path, int flags, mode_t mode) {
-  return Fd(static_cast<int>(
-      despite_shortage([&] { return ::open(path.c_str(), flags | O_CLOEXEC, mode); })));
+  return Fd(::open(path.c_str(), flags | O_CLOEXEC, mode));
 }
 
 Result<std::vector<Path>> list_folder(const Path& folder) {
   std::vector<Path> entries;
-  const long listed = despite_shortage([&] {
-    entries.clear();
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(folder, error);
-         !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-      entries.push_back(entry->path());
-    }
-    errno = error.value();
-    return error ? -1 : 0;
-  });
-  if (listed < 0) {
-    return errno_failure("list {}", folder.string());
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder, error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    entries.push_back(entry->path());
+  }
+  if (error) {
+    return error_from_errno(error.value(), fmt::format("list {}", folder.string()));
   }
   return entries;
 }
@@ -53,7 +44,7 @@ Result<Fd> open_file(const Path& path, int flags, mode_t mode) {
 }
 
 ssize_t read_at(const Fd& file, void* into, size_t bytes, off_t offset) {
-  return despite_shortage([&] { return ::pread(file.get(), into, bytes, offset); });
+  return ::pread(file.get(), into, bytes, offset);
 }
 
 Path path_to(const Fd& file) {
@@ -160,18 +151,6 @@ Result<std::shared_ptr<void>> map_shared_file(const Path& path, size_t size) {
   }
   ::madvise(start, size, MADV_RANDOM);
   return std::shared_ptr<void>(start, [size](void* mapped) { ::munmap(mapped, size); });
-}
-
-Fd open_confined(const Fd& folder, const Path& path, uint64_t flags, uint64_t confinement) {
-  const open_how how{.flags = flags | O_PATH | O_CLOEXEC,
-                     .resolve = confinement | RESOLVE_NO_MAGICLINKS};
-  long opened = -1;
-  // A rename anywhere on the host makes the kernel unsure of a "..".
-  for (int tries = 0; opened < 0 && (tries == 0 || (errno == EAGAIN && tries < 100)); ++tries) {
-    opened = despite_shortage(
-        [&] { return ::syscall(SYS_openat2, folder.get(), path.c_str(), &how, sizeof how); });
-  }
-  return Fd(static_cast<int>(opened));
 }
 
 }  // namespace spillway

@@ -15,15 +15,12 @@ namespace spillway {
 
 using Path = std::filesystem::path;
 
-// open(2), always with O_CLOEXEC. These three go through despite_shortage().
+// open(2), always with O_CLOEXEC.
 Result<Fd> open_file(const Path& path, int flags, mode_t mode = 0644);
 Fd open_or_nothing(const Path& path, int flags, mode_t mode = 0644);
 Result<std::vector<Path>> list_folder(const Path& folder);
 
-// Opens with O_PATH, by no magic link. `confinement` is RESOLVE_BENEATH or RESOLVE_IN_ROOT.
-Fd open_confined(const Fd& folder, const Path& path, uint64_t flags, uint64_t confinement);
-
-// pread(2), through despite_shortage().
+// pread(2).
 ssize_t read_at(const Fd& file, void* into, size_t bytes, off_t offset = 0);
 
 // A path that leads to the open file, whatever has become of its name.

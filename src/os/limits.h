@@ -10,25 +10,13 @@
 
 namespace spillway {
 
-// Lets this process open as many descriptors as its hard limit allows, less `but_for`. Children
-// inherit that.
-inline void raise_descriptor_limit(rlim_t but_for = 0) {
+// Lets this process open as many descriptors as its hard limit allows. Children inherit that.
+inline void raise_descriptor_limit() {
   rlimit limit{};
   if (::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max - but_for;
+    limit.rlim_cur = limit.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &limit);
   }
-}
-
-// The same, but it first raises a low hard limit, if this process may. For a pager, whose container
-// dies if it runs out.
-inline void lift_descriptor_limit(rlim_t but_for = 0) {
-  constexpr rlim_t kPlenty = 1 << 19;
-  if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0 && limit.rlim_max < kPlenty) {
-    limit.rlim_max = kPlenty;
-    ::setrlimit(RLIMIT_NOFILE, &limit);
-  }
-  raise_descriptor_limit(but_for);
 }
 
 // Whether only the last few descriptors are left. Those are for a process's own work, and must not

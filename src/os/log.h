@@ -5,7 +5,7 @@ namespace spillway {
 // Sends the log to stderr, since standard output belongs to the user's program.
 //
 // No thread that logs ever waits long for stderr. Its reader may have stopped, and a paged program
-// that faults inside write() holds the lock of a file that it shares with its pager. So one thread
+// that faults inside write() holds the lock of a file that it may share with us. So one thread
 // does the writing, from a bounded queue, and lines that do not fit are counted and dropped.
 void start_logging();
 

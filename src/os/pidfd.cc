@@ -6,8 +6,6 @@
 
 #include <csignal>
 
-#include "os/descriptors.h"
-
 namespace spillway {
 
 Result<Fd> open_pidfd(pid_t pid) {
@@ -20,8 +18,7 @@ Result<Fd> open_pidfd(pid_t pid) {
 
 // Since Linux 6.9, each process's pidfds have an inode of their own.
 Result<uint64_t> serial_number_of(pid_t pid) {
-  const Fd pidfd(
-      static_cast<int>(despite_shortage([&] { return ::syscall(SYS_pidfd_open, pid, 0); })));
+  const Fd pidfd(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
   if (!pidfd && (errno == EINVAL || errno == ENOENT)) {
     errno = ESRCH;  // The id is a later thread's.
   }
@@ -44,14 +41,13 @@ Status send_signal(const Fd& pidfd, int signal) {
   return {};
 }
 
-Status resume(const Fd& pidfd) {
-  siginfo_t info{};
-  info.si_signo = SIGCONT;
-  info.si_code = SI_QUEUE;
-  if (::syscall(SYS_pidfd_send_signal, pidfd.get(), SIGCONT, &info, 0) < 0) {
-    return errno_failure("resume a process");
+Result<Fd> copy_descriptor_of(pid_t pid, int descriptor) {
+  TRY_ASSIGN(const Fd process, open_pidfd(pid));
+  Fd copy(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), descriptor, 0)));
+  if (!copy) {
+    return errno_failure("take descriptor {} from process {}", descriptor, pid);
   }
-  return {};
+  return copy;
 }
 
 }  // namespace spillway

@@ -21,7 +21,7 @@ bool await_exit(const Fd& pidfd, Duration patience);
 
 Status send_signal(const Fd& pidfd, int signal);
 
-// Ends a stop by SIGSTOP or the like, with a SIGCONT that the process can tell from kill()'s.
-Status resume(const Fd& pidfd);
+// A copy of one of the process's descriptors.
+Result<Fd> copy_descriptor_of(pid_t pid, int descriptor);
 
 }  // namespace spillway

@@ -104,15 +104,6 @@ std::string ProcessIdentity::pid_namespace() const {
   return proc_is_another_namespaces() ? "" : link_target(fmt::format("/proc/{}/ns/pid", pid));
 }
 
-bool ProcessIdentity::resume_if_stopped() const {
-  const std::string stat = read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
-  if (!is_in_sight() || !stat.substr(stat.rfind(')') + 1).starts_with(" T")) {
-    return false;
-  }
-  const Result<Fd> process = open_pidfd(pid);
-  return process && started != 0 && start_time_of(pid) == started && resume(*process);
-}
-
 bool ProcessIdentity::has_exited() const {
   if (!is_in_sight()) {
     return false;

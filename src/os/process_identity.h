@@ -31,8 +31,6 @@ struct ProcessIdentity {
   pid_t own_pid() const;
   // The same of that namespace. Empty if this process may not know.
   std::string pid_namespace() const;
-  // Whether it was in sight, was stopped by a signal, and now runs again.
-  bool resume_if_stopped() const;
 
   bool operator==(const ProcessIdentity&) const = default;
 };

@@ -11,7 +11,7 @@
 
 namespace spillway {
 
-// By hand, since every pager would pay for loading libsystemd and the libraries behind it.
+// By hand, since every command would pay for loading libsystemd and the libraries behind it.
 void notify_ready() {
   const char* variable = std::getenv("NOTIFY_SOCKET");
   const std::string_view path = variable != nullptr ? variable : "";

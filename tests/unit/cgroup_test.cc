@@ -12,25 +12,17 @@
 
 #include "container/cgroups/oom_shield.h"
 #include "container/procfs.h"
+#include "support/fake_cgroup.h"
 
 namespace spillway {
 namespace {
 
-// Plain files will do for what is only read and written.
-void make_cgroup(const Path& path) {
-  ASSERT_TRUE(make_directories(path));
-  for (const char* file :
-       {"memory.current", "memory.stat", "memory.max", "memory.high", "cgroup.freeze"}) {
-    ASSERT_TRUE(write_file(path / file, "0\n"));
-  }
-}
-
 TEST(Cgroup, AHandleDoesNotFreezeALaterCgroupAtItsPath) {
   const Path parent = Path(testing::TempDir()) / fmt::format("cgroups-{}", ::getpid());
-  make_cgroup(parent / "container");
+  make_fake_cgroup(parent / "container");
   const Result<Cgroup> earlier = Cgroup::open(parent / "container");
   std::filesystem::rename(parent / "container", parent / "ended");
-  make_cgroup(parent / "container");
+  make_fake_cgroup(parent / "container");
 
   EXPECT_TRUE(earlier->set_frozen(true));
 
@@ -52,7 +44,7 @@ pid_t child_with_score(const char* score) {
 // As if its parent had lowered its own score while it was immune, and then forked.
 TEST(OomShield, ANewcomerKeepsNoScoreBelowTheUsualOne) {
   const Path path = Path(testing::TempDir()) / fmt::format("shielded-{}", ::getpid());
-  make_cgroup(path);
+  make_fake_cgroup(path);
   const Result<Cgroup> cgroup = Cgroup::open(path);
   const pid_t first = child_with_score("1000");
   const pid_t newcomer = child_with_score("999");
@@ -71,10 +63,10 @@ TEST(OomShield, ANewcomerKeepsNoScoreBelowTheUsualOne) {
   std::filesystem::remove_all(path);
 }
 
-// It needs CAP_SYS_RESOURCE and no sanitizer, so pager/test_guest_kernel.py runs it.
+// It needs CAP_SYS_RESOURCE and no sanitizer, so swap/test_container_units.py runs it.
 TEST(OomShield, DISABLED_NorDoesOneThatOutlivesAnotherInTheSameMemory) {
   const Path path = Path(testing::TempDir()) / fmt::format("sharers-{}", ::getpid());
-  make_cgroup(path);
+  make_fake_cgroup(path);
   const Result<Cgroup> cgroup = Cgroup::open(path);
   const std::string usual = read_file("/proc/self/oom_score_adj").value_or("");
   alignas(16) static std::array<std::array<char, 65536>, 2> stacks;
@@ -102,7 +94,7 @@ TEST(OomShield, DISABLED_NorDoesOneThatOutlivesAnotherInTheSameMemory) {
 // The score that a child ends with, whose fork was under way while the scores were put back.
 std::string score_of_a_late_heir(const std::function<void(OomShield&, Instant lowered_at)>& then) {
   const Path path = Path(testing::TempDir()) / fmt::format("lowered-{}", ::getpid());
-  make_cgroup(path);
+  make_fake_cgroup(path);
   const Result<Cgroup> cgroup = Cgroup::open(path);
   const pid_t first = child_with_score("1000");
   const pid_t heir = child_with_score("999");
@@ -136,7 +128,7 @@ TEST(OomShield, NorOneThatTurnsUpJustBeforeItIsRaisedAgain) {
   EXPECT_EQ(score_of_a_late_heir(raise_again), "1000\n");
 }
 
-// Bug 325. pager/test_oom_shield.py runs it as an expected failure.
+// Bug 325. swap/test_container_units.py runs it as an expected failure.
 TEST(OomShield, DISABLED_NorOneThatTurnsUpMuchLater) {
   const auto look_again = [](OomShield& shield, Instant then) { shield.lower(then + 10s); };
   EXPECT_EQ(score_of_a_late_heir(look_again), "1000\n");

@@ -44,7 +44,7 @@ ino_t inode_of(const Path& path) {
   return ::stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
 }
 
-// A pager's claim is a lock on a file that nobody can read. Any user could lock the directory.
+// A claim is a lock on a file that nobody can read. Any user could lock the directory.
 Result<Fd> open_claim(const Path& cgroup) {
   Result<Fd> file = open_file(cgroup / "memory.force_empty", O_WRONLY);
   return file ? std::move(file) : open_file(cgroup / "cgroup.kill", O_WRONLY);
@@ -99,8 +99,6 @@ Result<Cgroup> Cgroup::open(const Path& path) {
              open_file(path / (v2 ? "memory.current" : "memory.usage_in_bytes"), O_RDONLY));
   TRY_ASSIGN(cgroup.stat_, open_file(path / "memory.stat", O_RDONLY));
   TRY_ASSIGN(cgroup.limit_, open_file(cgroup.limit_file(), O_RDWR));
-  TRY_ASSIGN(const std::string setting, read_file(path / cgroup.throttle_file()));
-  cgroup.unthrottled_ = split(split(setting, '\n').front(), ' ').back();
   return cgroup;
 }
 
@@ -108,7 +106,7 @@ Result<Cgroup> Cgroup::create(std::string_view name, uint64_t limit) {
   TRY_ASSIGN(const Path own, path_of(::getpid()));
   TRY_ASSIGN(const Delegation delegation, Delegation::begin(own));
   const Path path = delegation.parent() / name;
-  ::rmdir(path.c_str());  // In case a pager with our pid was killed together with its watchdog.
+  ::rmdir(path.c_str());  // In case a `run` with our pid was killed.
   if (::mkdir(path.c_str(), 0755) < 0) {
     return failure("{}; run as root, with the cgroup file system writable",
                    errno_failure("cannot create the cgroup {}", path.string()).message);
@@ -183,8 +181,6 @@ MemoryBreakdown Cgroup::breakdown() const {
           .page_cache = field("\ntotal_inactive_file ", "\ninactive_file ") +
                         field("\ntotal_active_file ", "\nactive_file "),
           .mapped_cache = field("\ntotal_mapped_file ", "\nfile_mapped "),
-          .refaulted =
-              kPageSize * field("\ntotal_workingset_refault_file ", "\nworkingset_refault_file "),
           .files = field("\ntotal_cache ", "\nfile "),
           .writeback = field("\ntotal_writeback ", "\nfile_writeback "),
           .swapped = field("\ntotal_swap ", "\nswap "),
@@ -225,53 +221,6 @@ Status Cgroup::set_limit(uint64_t bytes) const {
   return {};
 }
 
-const char* Cgroup::throttle_file() const {
-  return version_ == 2 ? "memory.high" : "memory.oom_control";
-}
-
-Status Cgroup::throttle(uint64_t from_bytes) const {
-  return write_file(here_ / throttle_file(), version_ == 2 ? std::to_string(from_bytes) : "1");
-}
-
-bool Cgroup::can_hold_huge_pages_under(uint64_t limit) const {
-  return version_ == 1 || limit >= 256 * kMiB;
-}
-
-bool Cgroup::is_throttled_from(uint64_t bytes) const {
-  return to_number(read_file(here_ / throttle_file()).value_or("")) == round_down(bytes, kPageSize);
-}
-
-bool Cgroup::has_oom_waiters() const {
-  return version_ == 1 &&
-         read_file(here_ / throttle_file()).value_or("").find("under_oom 1") != std::string::npos;
-}
-
-void Cgroup::unthrottle_to(std::string_view setting) const {
-  (void)write_file(here_ / throttle_file(), setting);
-}
-
-std::set<ino_t> Cgroup::nested() const {
-  std::set<ino_t> all;
-  (void)for_each_cgroup(here_, [&](const Path& path) { all.insert(inode_of(path)); });
-  return all;
-}
-
-void Cgroup::unthrottle_nested(std::set<ino_t>& seen) const {
-  std::set<ino_t> present;
-  (void)for_each_cgroup(here_, [&](const Path& path) {
-    const ino_t inode = inode_of(path);
-    bool is_done = path == here_ || seen.contains(inode) || is_claimed(path);
-    if (!is_done) {
-      is_done = write_file(path / throttle_file(), unthrottled_) &&
-                (!is_claimed(path) || write_file(path / throttle_file(), "1"));  // Only just.
-    }
-    if (is_done) {
-      present.insert(inode);
-    }
-  });
-  seen = std::move(present);
-}
-
 void Cgroup::drop_caches(uint64_t bytes) const {
   (void)write_file(here_ / (version_ == 2 ? "memory.reclaim" : "memory.force_empty"),
                    version_ == 2 ? fmt::format("{} swappiness=0", bytes) : "1");
@@ -285,53 +234,16 @@ Status Cgroup::set_frozen(bool frozen) const {
   return write_file(here_ / "cgroup.freeze", frozen ? "1" : "0");
 }
 
-Status Cgroup::listen(const Fd& event, const char* file, std::string_view argument) const {
-  TRY_ASSIGN(const Fd subject, open_file(here_ / file, O_RDONLY));
-  return write_file(here_ / "cgroup.event_control",
-                    fmt::format("{} {} {}", event.get(), subject.get(), argument));
-}
-
-Status Cgroup::notify_at(uint64_t bytes, const Fd& event) const {
-  return listen(event, "memory.usage_in_bytes", std::to_string(bytes));
-}
-
-Status Cgroup::notify_of_reclaim(const Fd& event) const {
-  return listen(event, "memory.pressure_level", "low");
-}
-
-Result<Fd> Cgroup::open_events() const {
-  return open_file(here_ / "memory.events", O_RDONLY);
-}
-
 Result<Fd> Cgroup::claim() const {
   TRY_ASSIGN(Fd lock, open_claim(here_));
   // is_claimed() holds the lock for a moment.
   for (const Instant deadline = monotonic_now() + kClaimPatience;
        ::flock(lock.get(), LOCK_EX | LOCK_NB) < 0; std::this_thread::sleep_for(1ms)) {
     if (monotonic_now() > deadline) {
-      return failure("{} has a pager already", path_.string());
+      return failure("{} has a `spillway run` or `attach` already", path_.string());
     }
   }
   return lock;
-}
-
-// A lock on the byte with that number, which is apart from the claim's own lock and ends with it.
-void Cgroup::mark_ready_for(const Fd& claim, pid_t process) {
-  struct flock mark {
-    .l_type = F_WRLCK, .l_start = process, .l_len = 1
-  };
-  ::fcntl(claim.get(), F_OFD_SETLK, &mark);
-}
-
-std::optional<pid_t> Cgroup::ready_for() const {
-  const Result<Fd> file = open_claim(here_);
-  struct flock mark {
-    .l_type = F_WRLCK
-  };
-  if (!file || ::fcntl(file->get(), F_OFD_GETLK, &mark) < 0 || mark.l_type == F_UNLCK) {
-    return std::nullopt;
-  }
-  return static_cast<pid_t>(mark.l_start);
 }
 
 Result<Fd> Cgroup::open_entrance() const {
@@ -382,13 +294,6 @@ bool Cgroup::signal_all(int signal) const {
     ::kill(process, signal);
   }
   return !all.empty();
-}
-
-void Cgroup::kill_all() const {
-  while (!is_empty()) {
-    signal_all(SIGKILL);
-    std::this_thread::sleep_for(1ms);
-  }
 }
 
 Status Cgroup::remove(Duration patience) const {

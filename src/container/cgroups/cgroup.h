@@ -3,7 +3,6 @@
 #include <sys/types.h>
 
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "base/clock.h"
@@ -20,7 +19,6 @@ struct MemoryBreakdown {
   uint64_t locked = 0;        // Of any kind.
   uint64_t page_cache = 0;    // The kernel can drop this by itself.
   uint64_t mapped_cache = 0;  // The part of it that programs have mapped, such as their code.
-  uint64_t refaulted = 0;     // All the page cache that has ever been dropped and read again.
   uint64_t files = 0;         // Page cache and shared memory, locked or not.
   uint64_t writeback = 0;     // On its way to a file or to swap.
   uint64_t swapped = 0;       // Version 1 only: in swap, and not resident.
@@ -49,7 +47,7 @@ class Cgroup {
   // Our path for a cgroup that another process, perhaps in other namespaces, knows by this path and
   // id(). With an id of zero, the path is taken as it is.
   static Result<Path> find(const Path& path, uint64_t id);
-  // Whether a pager holds the claim on the cgroup at this path.
+  // Whether a `run` or an `attach` holds the claim on the cgroup at this path.
   static bool is_claimed(const Path& path);
 
   const Path& path() const { return path_; }
@@ -69,27 +67,6 @@ class Cgroup {
   std::optional<uint64_t> limit() const;
   Status set_limit(uint64_t bytes) const;
 
-  // Has the kernel slow the processes down near the limit instead of killing them: version 2 from
-  // `from_bytes` on, but hardly at all until they are 2% past that, and it still kills at the
-  // limit; version 1 only at the limit, and only for faults outside system calls.
-  Status throttle(uint64_t from_bytes) const;
-  // Each thread takes a whole huge page before version 2 can slow it down. A small limit leaves too
-  // small a reserve for that, and the kernel would kill.
-  bool can_hold_huge_pages_under(uint64_t limit) const;
-  // Whether what throttle() was given still stands. Version 2 only.
-  bool is_throttled_from(uint64_t bytes) const;
-  // Whether a thread sleeps because the kernel found no memory for it. Version 1 only.
-  bool has_oom_waiters() const;
-  // On version 1, a cgroup that is made inside this one inherits that, and would wait for ever at a
-  // limit of its own, where nobody pages. This undoes it for all that are not yet in `seen`.
-  void unthrottle_nested(std::set<ino_t>& seen) const;
-  std::set<ino_t> nested() const;
-  // Puts back what throttle() found.
-  void unthrottle() const { unthrottle_to(unthrottled_); }
-  // For another process to do the same.
-  const std::string& unthrottled() const { return unthrottled_; }
-  void unthrottle_to(std::string_view setting) const;
-
   // Has the kernel drop cached files, names and inodes: on version 2 about `bytes` of them, and on
   // version 1 all. It can take as long as writing them back does.
   void drop_caches(uint64_t bytes) const;
@@ -98,19 +75,8 @@ class Cgroup {
   bool is_frozen() const;
   Status set_frozen(bool frozen) const;
 
-  // Signals the eventfd whenever usage crosses `bytes`. Version 1 only; takes some milliseconds.
-  Status notify_at(uint64_t bytes, const Fd& event) const;
-  // Signals the eventfd whenever the kernel has to drop page cache. Version 1 only.
-  Status notify_of_reclaim(const Fd& event) const;
-  // Polls with POLLPRI once throttling has begun, until it is read again. Version 2 only.
-  Result<Fd> open_events() const;
-
-  // Fails if another pager has claimed the cgroup. The claim lasts as long as the descriptor.
+  // Fails if another process has claimed the cgroup. The claim lasts as long as the descriptor.
   Result<Fd> claim() const;
-  // Says that the holder of the claim is ready for this first process of the container to start.
-  static void mark_ready_for(const Fd& claim, pid_t process);
-  // That process, or zero for none in particular. Nothing if no holder is ready.
-  std::optional<pid_t> ready_for() const;
 
   // Writing "0" to this moves the writer in.
   Result<Fd> open_entrance() const;
@@ -122,19 +88,14 @@ class Cgroup {
 
   // Returns whether there was any process.
   bool signal_all(int signal) const;
-  // Returns once no process is left.
-  void kill_all() const;
   // A process that has left the list may still be on its way out, hence the patience.
   Status remove(Duration patience = 5s) const;
-  // Removes the empty cgroups beside this one that killed pagers have left behind: those that are
-  // named `prefix` + unique_name_of(the pager), and that nobody claims.
+  // Removes the empty cgroups beside this one that killed processes have left behind: those that
+  // are named `prefix` + unique_name_of(the maker), and that nobody claims.
   void remove_abandoned_siblings(std::string_view prefix) const;
 
  private:
   Cgroup() = default;
-
-  const char* throttle_file() const;
-  Status listen(const Fd& event, const char* file, std::string_view argument) const;
 
   Path path_;
   Fd folder_;
@@ -143,7 +104,6 @@ class Cgroup {
   Fd usage_;
   Fd stat_;
   Fd limit_;
-  std::string unthrottled_;
 };
 
 }  // namespace spillway

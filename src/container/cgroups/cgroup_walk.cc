@@ -3,18 +3,15 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include "os/descriptors.h"
-
 namespace spillway {
 namespace {
 
 Result<Fd> open_folder_at(const Fd& parent, const std::string& name) {
-  const long opened = despite_shortage(
-      [&] { return ::openat(parent.get(), name.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC); });
-  if (opened < 0) {
+  Fd folder(::openat(parent.get(), name.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!folder) {
     return errno_failure("open the cgroup {}", name);
   }
-  return Fd(static_cast<int>(opened));
+  return folder;
 }
 
 bool has_children(const Path& cgroup) {

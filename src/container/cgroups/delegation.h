@@ -13,7 +13,8 @@ namespace spillway {
 // this.
 class Delegation {
  public:
-  // Make the new cgroup while the result lives: it keeps other pagers from undoing the arrangement.
+  // Make the new cgroup while the result lives: it keeps other processes from undoing the
+  // arrangement.
   static Result<Delegation> begin(const Path& own_cgroup);
   static void end_if_unused(const Path& parent);
 

@@ -6,7 +6,6 @@
 #include "base/text.h"
 #include "container/cgroups/hierarchy.h"
 #include "container/procfs.h"
-#include "container/ptrace_calls.h"
 #include "os/threads.h"
 
 namespace spillway {
@@ -38,8 +37,10 @@ std::set<pid_t> interrupt_every_thread(const Cgroup& cgroup) {
     for (const pid_t process : cgroup.processes()) {
       processes.insert(process);
       for (const pid_t thread : threads_of(process)) {
-        if (threads.insert(thread).second && ::ptrace(PTRACE_SEIZE, thread, 0, 0) == 0) {
-          interrupt_running(thread);
+        // One that is dying is left to do that, since the kernel would give up on its core dump.
+        if (threads.insert(thread).second && ::ptrace(PTRACE_SEIZE, thread, 0, 0) == 0 &&
+            !thread_stat(thread).value_or(TaskStat{}).is_dying()) {
+          ::ptrace(PTRACE_INTERRUPT, thread, 0, 0);
         }
       }
     }
@@ -68,7 +69,7 @@ Status Freezer::freeze() {
   Status frozen;
   start_thread("freezer", [&] {
     tracer = ::gettid();
-    if (!stays_mortal_ || root_of_cgroups(kVersion2).empty() || !move_and_freeze(kVersion2)) {
+    if (root_of_cgroups(kVersion2).empty() || !move_and_freeze(kVersion2)) {
       frozen = move_and_freeze(kVersion1);
     }
   }).join();
@@ -107,11 +108,8 @@ void Freezer::thaw() {
     return (void)cgroup_.set_frozen(false);
   }
   const std::string name = freezer_name_for(cgroup_);
-  const auto hierarchies =
-      stays_mortal_ ? std::vector{kVersion1, kVersion2} : std::vector{kVersion1};
   for (const pid_t process : cgroup_.processes()) {
-    // The first thread may have been left out.
-    for (const std::string_view hierarchy : hierarchies) {
+    for (const std::string_view hierarchy : {kVersion1, kVersion2}) {
       if (const Result<Path> found = cgroup_of(process, hierarchy)) {
         made_.insert(found->filename() == name ? *found : *found / name);
       }

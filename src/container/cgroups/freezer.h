@@ -11,10 +11,9 @@ namespace spillway {
 // can thaw what another has frozen.
 class Freezer {
  public:
-  // Version 1's freezer holds back even SIGKILL. With `stays_mortal` version 2's is used instead,
+  // Version 1's freezer holds back even SIGKILL, so version 2's is used instead,
   // where the host has mounted that beside it.
-  explicit Freezer(const Cgroup& cgroup, bool stays_mortal = false)
-      : cgroup_(cgroup), stays_mortal_(stays_mortal) {}
+  explicit Freezer(const Cgroup& cgroup) : cgroup_(cgroup) {}
 
   // A call that has begun runs on, but its thread is frozen before it returns.
   Status freeze();
@@ -24,7 +23,6 @@ class Freezer {
   Status move_and_freeze(std::string_view hierarchy);
 
   const Cgroup& cgroup_;
-  const bool stays_mortal_;
   std::set<Path> made_;  // Those that have emptied cannot be found through their processes.
 };
 

@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "container/procfs.h"
+#include "os/pidfd.h"
 
 namespace spillway {
 namespace {
@@ -26,7 +27,7 @@ bool is_of_type(const Fd& file, mode_t type) {
 Fd find_standard_error(const Cgroup& container) {
   const std::vector<pid_t> processes = container.processes();
   for (const pid_t process : processes) {
-    const std::optional<TaskStat> stat = process_stat(process);
+    const std::optional<TaskStat> stat = thread_stat(process);
     if (!stat || std::ranges::count(processes, stat->parent) != 0) {
       continue;  // A child's may lead into a pipeline.
     }
@@ -34,7 +35,7 @@ Fd find_standard_error(const Cgroup& container) {
     if (std::error_code error; std::filesystem::is_socket(proc_path(process, "fd/2"), error)) {
       return {};
     }
-    if (const Result<Fd> file = borrow_descriptor(process, STDERR_FILENO)) {
+    if (const Result<Fd> file = copy_descriptor_of(process, STDERR_FILENO)) {
       const bool fit =
           is_of_type(*file, S_IFIFO) && (::fcntl(file->get(), F_GETFL) & O_ACCMODE) != O_RDONLY;
       return Fd(fit ? ::open(path_to(*file).c_str(), O_PATH | O_CLOEXEC) : -1);
