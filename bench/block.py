@@ -20,6 +20,7 @@ from .table import print_table
 
 SIZE = 256 * MIB
 WRITE_STREAM = "--name=stream --rw=randwrite --bs=128k --iodepth=16"
+BURST = "--bs=4k --iodepth=32 --iodepth_batch=32 --iodepth_batch_complete_min=32"
 THREADS = "--rw=randread --bs=8k --numjobs=8 --group_reporting"
 RECLAIM = ("--name=reclaim --new_group --rw=randwrite --bsrange=4k-64k --iodepth=64 "
            "--thinktime=4000 --thinktime_blocks=64")
@@ -43,6 +44,12 @@ PATTERNS = {
     "write 4K x96": "--rw=randwrite --bs=4k --iodepth=96",
     "write 64K x96": "--rw=randwrite --bs=64k --iodepth=96",
     "write 128K x16": "--rw=randwrite --bs=128k --iodepth=16",
+    "read 2M": "--rw=randread --bs=2m",
+    "write 2M": "--rw=randwrite --bs=2m",
+    "write 2M x4": "--rw=randwrite --bs=2m --iodepth=4",
+    "read 2M beside writes of 2M": "--rw=randread --bs=2m --name=stream --rw=randwrite --bs=2m",
+    "read 32 x 4K at once": f"--rw=read {BURST}",
+    "write 32 x 4K at once": f"--rw=write {BURST}",
     "read 128K, 2 x64": "--rw=randread --bs=128k --iodepth=64 --numjobs=2 --group_reporting",
     "write 128K, 2 x64": "--rw=randwrite --bs=128k --iodepth=64 --numjobs=2 --group_reporting",
 }
