@@ -23,6 +23,9 @@ constexpr Duration kHeaderPatience = 2s;
 // Most starts take no longer, and then no borrower has to call twice.
 constexpr Duration kLoadPatience = 250ms;
 constexpr Duration kDiskPollInterval = 5ms;
+// An idle donor keeps none of its host's memory. But a buffer that is freed between two writes
+// costs the second a fault for each page. See journal/large-requests.md.
+constexpr Duration kLaneIsIdleAfter = 50ms;
 // What is left to the disk's other users: this much, or this part of a small disk.
 constexpr uint64_t kSparedBytes = 1 * kGiB;
 constexpr uint64_t kSparedDivisor = 32;
@@ -192,10 +195,7 @@ class DirectDisk::Slab final : public DiskSlab {
     can_wait ? lane_.worker.add_chore(clear) : lane_.worker.add_task(clear);
   }
 
-  // An idle donor keeps none of its host's memory.
-  void free_buffer_when_idle() {
-    lane_.worker.add_chore([] { drop_pages({disk_buffer().data(), kDiskBufferSize}); });
-  }
+  void free_buffer_when_idle() { lane_.idle_timer->set(disk_.loop_.now() + kLaneIsIdleAfter); }
 
   void submit(Work work, Written done, const Flag& wanted) {
     lane_.worker.add_task([&loop = disk_.loop_, wanted, ready = readiness_, work = std::move(work),
@@ -222,7 +222,12 @@ class DirectDisk::Slab final : public DiskSlab {
 };
 
 DirectDisk::DirectDisk(EventLoop& loop, Path directory, uint64_t limit)
-    : loop_(loop), directory_(std::move(directory)), limit_(limit) {}
+    : loop_(loop), directory_(std::move(directory)), limit_(limit) {
+  for (Lane& lane : lanes_) {
+    lane.idle_timer = loop.new_timer(
+        [&worker = lane.worker] { worker.add_chore([] { drop_pages(disk_buffer()); }); });
+  }
+}
 
 DirectDisk::~DirectDisk() {
   poll_until(kHeaderPatience, [this] { return erasing_ == 0 && headers_due_ == 0; });

@@ -62,6 +62,7 @@ class DirectDisk final : public Disk {
   struct Lane {
     std::map<std::pair<uint64_t, bool>, SlabFile> files;  // By slab size, and whether they last.
     Worker worker{"disk"};
+    std::unique_ptr<Timer> idle_timer;  // Has the worker free its buffer.
   };
 
   struct Found {

@@ -2,12 +2,14 @@
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <random>
 #include <thread>
 
 #include "donor/donor.h"
+#include "os/direct_io.h"
 #include "os/shaped_links.h"
 #include "os/system_environment.h"
 #include "volume/volume.h"
@@ -136,6 +138,47 @@ TEST(DirectDisk, SavesAndReadsScatteredPagesInAnyOrder) {
     done = true;
   });
   host.run_until(done);
+}
+
+TEST(DirectDisk, KeepsItsBufferBetweenSavesAndFreesItWhenIdle) {
+  constexpr int kSaves = 40;
+  constexpr long kBufferPages = kDiskBufferSize / kPageSize;
+  const auto page_faults = [] {
+    rusage usage{};
+    ::getrusage(RUSAGE_SELF, &usage);
+    return usage.ru_minflt;
+  };
+  const RealHost host;
+  const auto slab = *host.system->environment().disk.allocate(kSlabSize);
+  const Buffer memory(kSlabSize);
+  std::ranges::fill(memory.bytes(), std::byte{7});
+  const Extent extent{0, kDiskBufferSize};
+  const long faults_before = page_faults();
+  bool done = false;
+  // The loop does not turn meanwhile, so no pause of this process can pass for idleness.
+  for (int save = 1; save <= kSaves; ++save) {
+    slab->save({&extent, 1}, memory.bytes(),
+               [&done, save](const Status&) { done = save == kSaves; });
+    std::this_thread::sleep_for(3ms);
+  }
+  EXPECT_LT(page_faults() - faults_before, kSaves * kBufferPages / 4);
+  host.run_until(done);
+
+  const auto faults_in_a_save_after_a_rest = [&] {
+    for (const Instant end = monotonic_now() + 200ms; monotonic_now() < end;) {
+      host.loop->turn(10ms);
+    }
+    const long before = page_faults();
+    done = false;
+    slab->save({&extent, 1}, memory.bytes(), [&done](const Status&) { done = true; });
+    host.run_until(done);
+    return page_faults() - before;
+  };
+  // A worker that was slow to run takes the next save before its chores.
+  for (const Instant end = monotonic_now() + kLongEnough;
+       faults_in_a_save_after_a_rest() < kBufferPages / 2;) {
+    ASSERT_LT(monotonic_now(), end);
+  }
 }
 
 // As a slab does that has been parked and is lent again.
