@@ -1,5 +1,8 @@
 #include "block/queue_settings.h"
 
+#include <unistd.h>
+
+#include "base/text.h"
 #include "os/run_to_end.h"
 
 namespace spillway::block {
@@ -42,6 +45,22 @@ Status set_up_queue(const Path& node, uint32_t request_bytes,
 
 Status set_merging(const Path& node, bool merges) {
   return run_in_queue_folder(node, command_for_merging(merges));
+}
+
+uint64_t queue_capacity_of(const Path& node) {
+  const Path queue = sysfs_folder_of(node) / "queue";
+  return to_number(read_file(queue / "nr_requests").value_or("0")) *
+         to_number(read_file(queue / "max_sectors_kb").value_or("0")) * kKiB;
+}
+
+// Only a disk that has `mq` has a queue of requests to throttle.
+bool lacks_writeback_throttling() {
+  return std::ranges::any_of(list_folder("/sys/block").value_or({}), [](const Path& disk) {
+    const auto has = [&disk](const char* file) {
+      return ::access((disk / file).c_str(), F_OK) == 0;
+    };
+    return !has("queue/wbt_lat_usec") && has("mq");
+  });
 }
 
 }  // namespace spillway::block

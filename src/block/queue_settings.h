@@ -47,4 +47,11 @@ Status set_up_queue(const Path& node, uint32_t request_bytes,
 // page that cannot be read then fails those behind it too.
 Status set_merging(const Path& node, bool merges);
 
+// The bytes of as many of the largest requests as the device's queue takes just now.
+uint64_t queue_capacity_of(const Path& node);
+
+// Whether the host's disks show that the kernel lacks CONFIG_BLK_WBT, without which set_up_queue()
+// fails. Older kernels, and hosts without a disk, may lack it and not show that.
+bool lacks_writeback_throttling();
+
 }  // namespace spillway::block

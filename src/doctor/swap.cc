@@ -77,6 +77,23 @@ Finding check_transport(const swap::Settings& settings) {
                           block::name_of(device->transport)));
 }
 
+// A udev rule may have changed them, or an earlier release have made them.
+Finding check_queues() {
+  uint64_t room = 0;
+  for (const Path& node : folder::listed_nodes()) {
+    room += block::queue_capacity_of(node);
+  }
+  if (room > block::kMaxQueuedBytes) {
+    return warning(
+        fmt::format("the areas' queues can hold {}, so a container that is not much larger can be "
+                    "killed while its page-outs are late",
+                    format_size(room)),
+        "run `spillway swap off`, and let no udev rule change these devices' queues");
+  }
+  return good(
+      fmt::format("the areas' queues hold {} at most", format_size(block::kMaxQueuedBytes)));
+}
+
 Finding check_server_can_outlast_shortage(pid_t server) {
   std::vector<std::string_view> lacking;
   for (const auto& [name, has] :
@@ -147,6 +164,11 @@ Findings check_kernel() {
     return {failed(fmt::format("Linux {} cannot page containers", system.release),
                    "use Linux 5.18 or later, built with CONFIG_SWAP")};
   }
+  if (block::lacks_writeback_throttling()) {
+    return {failed(
+        fmt::format("Linux {} cannot keep reads from waiting behind page-outs", system.release),
+        "use a kernel that is built with CONFIG_BLK_WBT")};
+  }
   return {good(fmt::format("Linux {} can page containers", system.release))};
 }
 
@@ -191,7 +213,8 @@ Findings check_swap(const Path& agent_socket) {
   if (!server) {
     return {failed("it has no server, so no page moves", "spillway swap recover")};
   }
-  Findings findings = {check_server(*server), check_areas(), check_transport(*settings)};
+  Findings findings = {check_server(*server), check_areas(), check_transport(*settings),
+                       check_queues()};
   findings.push_back(settings->modelled
                          ? warning("a modelled host can hang if the machine runs out of memory",
                                    "in production, leave `modelled` unset")

@@ -48,6 +48,7 @@ writes_under_way_are_bounded() {
   tags=$(of_areas queue/nr_requests | sort -n | tail -n 1)
   room_kib=$(of_areas queue/max_sectors_kb | awk -v tags="$tags" '{sum += $1 * tags} END {print sum}')
   [ "$room_kib" -le $((64 * 1024)) ] || fail "the queues have room for $room_kib KiB"
+  spillway doctor | grep "queues hold 64.0 MiB at most" || fail "doctor does not say so"
 
   for writer in $(seq "$1"); do
     mkdir "/sys/fs/cgroup/$MEMORY/writer$writer"
@@ -67,6 +68,16 @@ writes_under_way_are_bounded() {
   for writer in $(seq "$1"); do
     finish_checker "writer$writer" 0
   done
+}
+
+doctor_checks_the_queues() {
+  paged true
+  echo 128 >/sys/block/ublkb0/queue/max_sectors_kb
+  spillway doctor | grep "queues can hold 71.4 MiB" || fail "doctor has missed a larger queue"
+  ! spillway doctor | grep CONFIG_BLK_WBT || fail "this kernel has it"
+  mount -t tmpfs tmpfs /sys/block
+  mkdir -p /sys/block/vda/mq /sys/block/vda/queue
+  spillway doctor | grep CONFIG_BLK_WBT || fail "doctor has missed a disk without throttling"
 }
 
 writeback_kib() { awk '$1 == "Writeback:" {print $2}' /proc/meminfo; }

@@ -29,3 +29,7 @@ def test_the_queues_hold_64_mib_at_most(kernel, transport, areas):
     settings = f"swap_areas = {areas}\npage_whole_host = true"
     assert check("writes_under_way_are_bounded 24 8", kernel, transport, settings,
                  "--lend", "1G", memory="3G", kernel_options="transparent_hugepage=never") == 0
+
+
+def test_doctor_reports_a_larger_queue_and_a_kernel_without_throttling():
+    assert check("doctor_checks_the_queues", "6.12", "ublk", "swap_areas = 8") == 0
