@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from harness import Cluster, Device, machine_swap
+from harness import Cluster, Device, machine_swap, shared_cluster
 from harness.checks import assert_no_crash, give_up
 
 
@@ -22,7 +22,8 @@ def pytest_collection_modifyitems(items):
 @pytest.fixture(autouse=True)
 def reserved_swap(request):
     """Gives a test that is marked `swap` the machine's swap, until its clusters have been stopped."""
-    if not request.node.get_closest_marker("swap"):
+    marks = {mark.name for mark in request.node.iter_markers()}
+    if "swap" not in marks or ("shares_cluster" in marks and shared_cluster.is_up()):
         yield
         return
     if os.geteuid() != 0:

@@ -133,6 +133,11 @@ class Cluster:
         except BaseException:
             self.down()
             raise
+        return self.adopt(self.directory)
+
+    def adopt(self, directory):
+        """In place of `up`, for a cluster of this shape that is up already."""
+        self.directory = directory
         self.hosts = [Host(self.directory / f"host{i}", i % self._racks, self._program)
                       for i in range(self._count)]
         return self

@@ -1,7 +1,5 @@
 """What the operating system says about a process, so that no test takes Spillway's word."""
 
-import contextlib
-import ctypes
 import os
 import signal
 import subprocess
@@ -85,21 +83,3 @@ def stop(*pids):
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     wait_until(lambda: all(state(pid) == "T" for pid in pids), "they have stopped")
-
-
-@contextlib.contextmanager
-def held(pid):
-    """Stops all its threads as a debugger does, so that no signal resumes them."""
-    seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
-    ptrace = ctypes.CDLL(None).ptrace
-    threads = set()
-    while new := {int(task.name) for task in Path(f"/proc/{pid}/task").iterdir()} - threads:
-        threads |= new
-        for thread in new:
-            if ptrace(seize, thread, None, None) == 0 and ptrace(interrupt, thread, None, None) == 0:
-                os.waitpid(thread, any_thread)
-    try:
-        yield
-    finally:
-        for thread in threads:
-            ptrace(detach, thread, None, None)

@@ -1,6 +1,5 @@
 """The self-checking programs of tests/programs."""
 
-import ctypes
 import subprocess
 
 from .cgroup import Cgroup
@@ -12,13 +11,8 @@ PUPPET = PROGRAMS / "puppet"
 WITHOUT_SYS_RESOURCE = ("setpriv", "--bounding-set=-sys_resource")
 
 
-def hazard_names():
-    return subprocess.check_output([PROGRAMS / "hazards"], text=True).split()
-
-
-def kernel_has_guards():
-    install_guard = 102
-    return ctypes.CDLL(None).madvise(None, ctypes.c_size_t(0), install_guard) == 0
+def hazard_names(program="hazards"):
+    return subprocess.check_output([PROGRAMS / program], text=True).split()
 
 
 class Puppet:
@@ -46,9 +40,3 @@ class Puppet:
 
     def bytes_out(self):
         return int(self.ask("out"))
-
-
-def without_cgroups(*hierarchies):
-    """A wrapper that hides these mounts of a host on version 1."""
-    mounts = " ".join(f"/sys/fs/cgroup/{name}" for name in hierarchies)
-    return "unshare", "--mount", "sh", "-c", f'umount {mounts}; exec "$@"', "sh"

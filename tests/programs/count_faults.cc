@@ -1,6 +1,6 @@
 // Leaves a process behind that keeps a counter of each kind of page fault open for ever. The kernel
 // rewrites its fault handler when the first such counter opens and when the last closes, so with
-// these open, pagers can come and go without that.
+// these open, other counters can come and go without that.
 
 #include <linux/perf_event.h>
 #include <sys/syscall.h>

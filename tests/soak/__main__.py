@@ -33,27 +33,27 @@ REPAIR_SECONDS = 30
 HUNG_AFTER_SECONDS = 180
 COMPLAINT = re.compile(r"spillway (error|critical)|FAILED")
 # `run` passes that signal on to its command. These then meet bugs 59 and 77: see pager/test_stops.py.
-DISTURBED_BY_SIGCONT = ("a_peek_waits_for_all_that_it_asks_despite_stops",
-                        "a_stopped_peek_outlasts_an_ignored_signal_and_a_low_water_mark",
-                        "a_write_is_whole_though_its_reader_waits_for_a_page_at_a_stop",
-                        "a_waiting_write_goes_to_no_other_pipe_or_socket_despite_stops")
+DISTURBED_BY_SIGCONT = ("a_peek_waits_for_all_that_it_asks_while_pages_move",
+                        "a_peek_outlasts_an_ignored_signal_and_a_low_water_mark",
+                        "a_write_is_whole_though_its_reader_waits_for_a_page",
+                        "a_waiting_write_goes_to_no_other_pipe_or_socket_while_pages_move")
 # These count on the clock, or on the signals that they get, so stopping them is no fair test.
 DISTURBED_BY_STOPS = ("waits_are_not_interrupted", "blocking_writes_are_whole", "timed_waits_end",
                       "signals_reach_only_the_program", "no_strange_children", "futex_on_cold_pages",
-                      "ignored_signals_do_not_shorten_writes", "calls_stopped_twice_over_are_whole",
+                      "ignored_signals_do_not_shorten_writes", "many_waiting_receives_are_whole",
                       "cold_shared_pages_carry_futexes_and_robust_mutexes",
                       # SIGSTOP cuts their calls short without a pager too.
-                      "a_reset_follows_a_short_transfer_despite_stops",
-                      "a_zero_copy_send_takes_one_notification_despite_stops",
-                      "receives_wait_for_all_that_they_ask_despite_stops",
-                      "recvmmsg_fills_each_record_of_a_stream_despite_stops",
-                      "a_low_water_mark_is_reached_in_two_parts_despite_stops",
+                      "a_reset_follows_a_short_transfer_while_pages_move",
+                      "a_zero_copy_send_takes_one_notification_while_pages_move",
+                      "receives_wait_for_all_that_they_ask_while_pages_move",
+                      "recvmmsg_fills_each_record_of_a_stream_while_pages_move",
+                      "a_low_water_mark_is_reached_in_two_parts_while_pages_move",
                       *DISTURBED_BY_SIGCONT,
-                      "writers_that_share_a_pipe_write_all_despite_stops",
-                      "a_request_waits_in_a_rings_worker_despite_stops",
-                      "stops_go_on_while_a_pipe_is_locked",
-                      "splice_and_sendmmsg_are_whole_despite_stops",
-                      "timeouts_of_sockets_and_terminals_expire_despite_stops")
+                      "writers_that_share_a_pipe_write_all_while_pages_move",
+                      "a_request_waits_in_a_rings_worker_while_pages_move",
+                      "paging_goes_on_while_a_pipe_is_locked",
+                      "splice_and_sendmmsg_are_whole_while_pages_move",
+                      "timeouts_of_sockets_and_terminals_expire_while_pages_move")
 
 
 class Hosts:

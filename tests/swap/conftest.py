@@ -1,7 +1,68 @@
+import subprocess
+
 import pytest
+
+from harness import MIB, shared_cluster
+from harness.cgroup import Cgroup
+from harness.container import Container
+from harness.oci import OciContainer
+from harness.puppet import PUPPET, Puppet
 
 
 @pytest.fixture
-def cluster(start_cluster):
+def cluster(start_cluster, request):
     """The container's host and four donors, with slabs small enough for every donor to get some."""
-    return start_cluster(hosts=5, lend="1G", slab="4M")
+    shared = request.node.get_closest_marker("shares_cluster") and shared_cluster.find()
+    return shared or start_cluster(hosts=5, lend="1G", slab="4M")
+
+
+@pytest.fixture
+def contain(cluster, cleanup):
+    """Starts a Container on the cluster's first host. Its log is shown if the test fails."""
+
+    def start(limit, *command, **options):
+        container = cleanup.enter_context(Container(cluster[0], limit, command, **options))
+        cleanup.callback(lambda: print(container.log()[-20000:]))
+        return container
+
+    return start
+
+
+@pytest.fixture
+def spilling(contain):
+    """A container and its puppet, which holds 128 MiB under a limit of 64."""
+    container = contain(64 * MIB, PUPPET)
+    puppet = Puppet(container.process)
+    puppet.do("grow 128")
+    assert puppet.bytes_out() >= 48 * MIB
+    return container, puppet
+
+
+@pytest.fixture
+def start_process(cleanup):
+    """Takes a command, and gives its Popen with text pipes. It is killed when the test ends."""
+
+    def start(command, **options):
+        options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, **options}
+        process = cleanup.enter_context(subprocess.Popen(list(map(str, command)), **options))
+        cleanup.callback(process.kill)
+        return process
+
+    return start
+
+
+@pytest.fixture
+def parent(cluster, cleanup):
+    """The cgroup that containers under runc go in."""
+    return cleanup.enter_context(Cgroup.create())
+
+
+@pytest.fixture
+def start_under_runc(cluster, parent, cleanup):
+    """Starts an OciContainer whose hook calls the cluster's first host, unless told otherwise."""
+
+    def start(limit, annotations, command=("puppet",), **options):
+        options.setdefault("hook", cluster[0])
+        return cleanup.enter_context(OciContainer(parent, limit, command, annotations=annotations, **options))
+
+    return start

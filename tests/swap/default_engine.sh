@@ -1,5 +1,5 @@
 # shellcheck shell=dash disable=SC2154
-# A host that names no engine, or changes it. It follows guest.sh and real_host.sh.
+# A host that names no engine. It follows guest.sh and real_host.sh.
 host=/var/tmp/host
 
 # restart_with SETTINGS [WRAPPER]...
@@ -132,22 +132,4 @@ no_swap_comes_under_a_kubelet_that_forbids_it() {
   start_kubelet --fail-swap-on --config=config.yaml
   expect_refusal 'failSwapOn: false'
   stop_kubelet
-}
-
-swap_stays_fenced_after_a_change_to_the_pager() {
-  mkdir -p "$top/found/old"
-  echo +memory >"$top/found/cgroup.subtree_control"
-  restart_with "attach_under = \"$top/found\""
-  start_checker old hold anonymous 32 in_cgroup found/old 16 \
-    sh -c "until grep -q 'opened swap to' $host/agent.log; do sleep 1; done; exec \"\$@\"" sh
-  restart_with "attach_under = \"$top/found\"
-engine = \"userfaultfd\""
-  mkdir "$top/plain"
-  await "grep -qx 0 $top/plain/memory.swap.max"
-  await "spillway status --json | grep -q found/old"
-  spillway doctor | grep 'open only to the containers' || fail "the doctor ignores the swap"
-  finish_checker old 0
-  await "! has_our_swap"
-  grep -q max "$top/plain/memory.swap.max" || fail "swap has gone, but not its fence"
-  ! grep 'attached to .*/old' $host/agent.log || fail "both engines had the old container"
 }

@@ -1,5 +1,5 @@
 # shellcheck shell=dash disable=SC2016,SC2154
-# Promises that the swap engine does not keep yet. test_known_gaps.py runs one of these after
+# Promises that Spillway does not keep yet. test_known_gaps.py runs one of these after
 # adviser.sh, waiting.sh and scenes/common.sh.
 ln -s cluster/host0 /var/tmp/host # Where bug_shows looks for the log.
 

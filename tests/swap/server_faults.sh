@@ -1,5 +1,5 @@
 # shellcheck shell=dash disable=SC2016,SC2034
-# Checks of the swap engine, through `spillway run`, while its server fails. They follow guest.sh.
+# Checks of swap, through `spillway run`, while its server fails. They follow guest.sh.
 
 SWAP=/run/spillway-swap
 CLUSTER=/var/tmp/cluster

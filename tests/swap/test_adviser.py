@@ -1,4 +1,4 @@
-"""Containers under the swap engine, on this machine's own kernel and cgroup version."""
+"""Paged containers, on this machine's own kernel and cgroup version."""
 
 import os
 import signal
@@ -13,7 +13,6 @@ from harness import MIB, SPILLWAY, machine_swap, wait_until
 from harness.cgroup import V2, Cgroup
 from harness.checks import KnownFailure, known_failure_if
 from harness.container import Container
-from harness.oci import OciContainer
 from harness.process import children, state
 from harness.puppet import PUPPET, Puppet
 
@@ -36,17 +35,8 @@ def run(cluster, cleanup):
 
 
 @pytest.fixture
-def hooked(cluster, cleanup):
-    parent = cleanup.enter_context(Cgroup.create())
-    return lambda limit, annotations: cleanup.enter_context(
-        OciContainer(parent, limit, ["puppet"], cluster[0], {**ENABLED, **annotations}))
-
-
-def start_puppet(cleanup, cgroup):
-    pipes = cleanup.enter_context(subprocess.Popen(
-        cgroup.wrap([PUPPET]), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
-    cleanup.callback(pipes.kill)
-    return Puppet(pipes)
+def hooked(start_under_runc):
+    return lambda limit, annotations: start_under_runc(limit, {**ENABLED, **annotations})
 
 
 def limit_of(cgroup):
@@ -88,10 +78,9 @@ def test_run_pages_every_kind_of_memory_with_nothing_inside_the_container(cluste
 
     outcome = container.finish()
     report = outcome.report
-    assert (outcome.status, report["engine"], report["exit_status"]) == (0, "swap", 0)
+    assert outcome.status == report["exit_status"] == 0
     assert report["paged_out_bytes"] > report["paged_in_bytes"] > 128 * MIB and report["faults"] > 0
     assert report["peak_total_bytes"] == pytest.approx(192 * MIB, rel=0.1)
-    assert report["fault_wait_us"]["p99"] is report["pager_cpu_seconds"] is report["lost_pages"] is None
     assert not puppet.cgroup.path.exists()
     wait_until(lambda: not cluster[0].status()["containers"], "it is no longer listed")
 
@@ -241,9 +230,31 @@ def test_killing_run_ends_its_job_and_removes_the_cgroup(run):
     assert state(puppet.pid) is None
 
 
-def test_attach_lets_go_once_the_container_fits(cluster, cleanup):
+def test_a_later_run_removes_the_cgroup_of_one_that_was_killed_while_the_agent_was_away(cluster, contain, cleanup):
+    killed = contain(64 * MIB, PUPPET)
+    puppet = Puppet(killed.process)
+    cleanup.callback(puppet.cgroup.remove)
+    cluster[0].kill()
+    killed.process.kill()
+    killed.finish()
+    wait_until(lambda: not state(puppet.pid), "the puppet has ended")
+    cluster[0].restart()
+    assert contain(64 * MIB, "true").finish().status == 0
+    wait_until(lambda: not puppet.cgroup.path.exists(), "the cgroup has gone")
+
+
+def test_the_agent_gives_a_container_a_multiple_of_its_limit(cluster, start_under_runc):
+    reconfigure(cluster[0], total_multiple=3)
+    container = start_under_runc(LIMIT, ENABLED)
+    puppet = container.puppet()
+    puppet.do("grow 176", "check")
+    puppet.send("grow 32")
+    assert container.runtime.wait(20) == KILLED
+
+
+def test_attach_lets_go_once_the_container_fits(cluster, cleanup, start_process):
     cgroup = cleanup.enter_context(Cgroup.create(LIMIT))
-    puppet, before = start_puppet(cleanup, cgroup), settings_of(cgroup)
+    puppet, before = Puppet(start_process(cgroup.wrap([PUPPET]))), settings_of(cgroup)
     attach = cleanup.enter_context(subprocess.Popen(
         [SPILLWAY, "attach", "--agent", cluster[0].socket, "--cgroup", cgroup.path],
         stderr=subprocess.PIPE, text=True))
@@ -261,14 +272,14 @@ def test_attach_lets_go_once_the_container_fits(cluster, cleanup):
     puppet.do("check")
 
 
-def test_discovery_opens_swap_to_a_container_and_to_the_cgroups_inside_it(cluster, cleanup):
+def test_discovery_opens_swap_to_a_container_and_to_the_cgroups_inside_it(cluster, cleanup, start_process):
     root = cleanup.enter_context(Cgroup.create())
     cgroup = cleanup.enter_context(Cgroup.create(LIMIT, root))
     (cgroup.path / ("memory.swap.max" if V2 else "memory.swappiness")).write_text("0")
     (cgroup.path / "inner").mkdir()
     inner = Cgroup(cgroup.path / "inner")
     cleanup.callback(inner.remove)
-    puppets = start_puppet(cleanup, cgroup), start_puppet(cleanup, inner)
+    puppets = Puppet(start_process(cgroup.wrap([PUPPET]))), Puppet(start_process(inner.wrap([PUPPET])))
     reconfigure(cluster[0], attach_under=str(root.path))
     wait_until(lambda: cluster[0].status()["containers"], "it has been found")
     for puppet in puppets:

@@ -10,9 +10,9 @@ from swap.guests import HERE, run_checks
 pytestmark = pytest.mark.guest
 
 
-def play(*scenes, kernel="6.12"):
+def play(*scenes):
     commands = (HERE / "default_engine.sh").read_text() + "\n".join(scenes)
-    return run_checks("real_host.sh", commands, kernel, ["ublk"], cluster=None, memory="1G", processors=2,
+    return run_checks("real_host.sh", commands, "6.12", ["ublk"], cluster=None, memory="1G", processors=2,
                       programs=[shutil.which("setpriv")])
 
 
@@ -52,8 +52,3 @@ def test_no_cgroup_stays_closed_to_swap():
 def test_a_kubelet_can_always_start_again():
     """Bug 827."""
     assert play("no_swap_comes_under_a_kubelet_that_forbids_it") == 0
-
-
-def test_a_change_to_the_pager_pages_nobody_else():
-    """Bug 812."""
-    assert play("swap_stays_fenced_after_a_change_to_the_pager", kernel="7.x") == 0

@@ -1,4 +1,4 @@
-"""Promises that the swap engine does not keep yet. See known_gaps.sh."""
+"""Promises that Spillway does not keep yet. See known_gaps.sh."""
 
 import shutil
 

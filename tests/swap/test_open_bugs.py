@@ -1,4 +1,4 @@
-"""Open bugs in how the swap engine holds limits. See open_bugs.sh, and journal/limits-checked.md."""
+"""Open bugs in how the adviser holds limits. See open_bugs.sh, and journal/limits-checked.md."""
 
 import pytest
 

@@ -8,7 +8,7 @@ from bench.catalog import PROGRAMS
 from bench.reference import run_reference
 from harness import MIB, PAGE, wait_until
 from harness.container import Container
-from harness.host_faults import FAULTS
+from harness.host_faults import FAULTS, fill_the_pool
 
 pytestmark = pytest.mark.swap
 
@@ -31,12 +31,12 @@ def run_over_limit(cluster, name, overrun, fault=None):
             fault(cluster)
         outcome = container.finish(seconds=240)
     assert (outcome.status, outcome.output) == (0, reference.output), outcome.log
-    assert outcome.report["engine"] == "swap"
     assert cluster[0].status()["totals"]["pages_out"] > 0
     assert outcome.report["paged_out_bytes"] > 0  # The host's figure counts others' pages too.
 
 
-@pytest.mark.parametrize("name", ["sort", "jvm", "bgsave"])
+@pytest.mark.parametrize("name", ["sort", "jvm", "bgsave",
+                                  *(pytest.param(name, marks=pytest.mark.repeats) for name in ("go", "pool"))])
 def test_output_is_right(cluster, name):
     run_over_limit(cluster, name, overrun=1.2)
 
@@ -46,3 +46,13 @@ def test_output_is_right(cluster, name):
     for name, fault in zip(["sort", "pandas", "sqlite", "matmul", "redis"], FAULTS)])
 def test_output_is_right_despite(cluster, name, fault):
     run_over_limit(cluster, name, overrun=2, fault=fault)
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_every_page_is_right_after(cluster, spilling, fault):
+    container, puppet = spilling
+    fault(cluster)
+    puppet.do("check", "write", "grow 32", "check")
+    place = "disk_bytes" if fault is fill_the_pool else "remote_bytes"
+    wait_until(lambda: cluster[0].borrowed(place) >= 64 * MIB, f"the status shows the pages as {place}")
+    assert container.finish().status == 0

@@ -1,4 +1,4 @@
-"""The swap engine in guests, whose server may be killed and whose pages may be lost. See server_faults.sh."""
+"""Swap in guests, whose server may be killed and whose pages may be lost. See server_faults.sh."""
 
 from functools import partial
 

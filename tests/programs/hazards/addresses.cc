@@ -93,30 +93,25 @@ HAZARD(mremap_dontunmap) {
   moved.check_all();
 }
 
-// The kernel tells a pager nothing when a segment replaces a mapping.
-// A pager hears of none of these calls, so the first may be refused, but must not lie.
 HAZARD(shmat_over_cold_pages) {
   Pages pages = spilled();
   const int segment = SYS(shmget(IPC_PRIVATE, pages.bytes() - kPage, S_IRWXU | SHM_NORESERVE));
-  const bool attached = shmat(segment, pages.at(1), SHM_REMAP) == pages.at(1);
-  EXPECT(attached || errno == EINVAL, "it was refused with errno {}", errno);
+  SYS(shmat(segment, pages.at(1), SHM_REMAP));
   SYS(shmctl(segment, IPC_RMID, nullptr));
-  if (attached) {
-    SYS(shmdt(pages.at(1)));
-    SYS(mremap(pages.at(0), kPage, pages.bytes(), 0));
-    pages = Pages(pages.at(1), pages.count() - 1);
-  }
+  SYS(shmdt(pages.at(1)));
+  SYS(mremap(pages.at(0), kPage, pages.bytes(), 0));
+  pages = Pages(pages.at(1), pages.count() - 1);
   pages.check_all();
 }
 
-// The kernel does not tell a pager of this, so the call may be refused, but must not lie.
+// Kernels before 6.13 have no guards.
 HAZARD(guard_over_cold_pages) {
   Pages pages = spilled();
   if (madvise(pages.at(0), pages.bytes(), kInstallGuard) == 0) {
     SYS(madvise(pages.at(0), pages.bytes(), kRemoveGuard));
     expect_fresh(pages);
   } else {
-    EXPECT(errno == EINVAL, "the guard was refused with errno {}", errno);
+    EXPECT(madvise(nullptr, 0, kInstallGuard) < 0, "the guard was refused");
     pages.check_all();
   }
 }
@@ -148,7 +143,6 @@ void check_a_sample(const Pages& pages, size_t round) {
   }
 }
 
-// A pager may hear of the move and of the fork in either order.
 HAZARD(fork_while_another_thread_remaps) {
   constexpr size_t kChildren = 150;
   constexpr int kMove = MREMAP_MAYMOVE | MREMAP_FIXED;
@@ -171,8 +165,6 @@ HAZARD(fork_while_another_thread_remaps) {
   }
 }
 
-// No unmapping follows this move, so nothing makes the mover wait until the pager has dealt with
-// it.
 HAZARD(fork_straight_after_mremap_dontunmap) {
   constexpr size_t kChildren = 60;
   constexpr int kMove = MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP;
@@ -225,8 +217,6 @@ HAZARD(forks_race_each_other_and_remaps) {
   });
 }
 
-// The second move can begin before a pager has done with the first, and its events then look like
-// those of a plain mremap.
 HAZARD(mremap_dontunmap_there_and_back) {
   constexpr size_t kRounds = 300;
   constexpr int kMove = MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP;

@@ -1,10 +1,9 @@
-// A small mapping that is discarded and refilled again and again is left to the kernel for a while.
+// Cold pages are moved into the place of a mapping that has been discarded and refilled many times.
 
 #include <unistd.h>
 
 #include <atomic>
 #include <chrono>
-#include <fstream>
 
 #include "hazards/hazard.h"
 
@@ -12,21 +11,6 @@ namespace programs {
 namespace {
 
 constexpr size_t kArenaPages = kPagesPerMiB;
-constexpr auto kChurnPatience = std::chrono::seconds(20);
-constexpr int kTurnoversInAStep = 8;
-constexpr int kStepsThatChurn = 80;  // 32 MiB a second, for all that time.
-
-// Whether a userfaultfd is told of the missing pages in the mapping that starts here.
-bool is_watched(const void* start) {
-  const std::string heading = fmt::format("{:x}-", reinterpret_cast<uintptr_t>(start));
-  std::ifstream smaps("/proc/self/smaps");
-  std::string line;
-  while (std::getline(smaps, line) && !line.starts_with(heading)) {
-  }
-  while (std::getline(smaps, line) && !line.starts_with("VmFlags:")) {
-  }
-  return line.find(" um") != line.npos;
-}
 
 // With nothing on either side that it could merge with.
 Pages map_arena() {
@@ -44,45 +28,6 @@ void turn_over(Pages& arena) {
   arena.check_all();
 }
 
-// Steps too few in all that time prove nothing: an emulator is too slow to churn. And under no
-// limit there is no pager to wait for.
-void repeat_until_watched_is(bool wanted, const Pages& arena, int steps_enough,
-                             const std::function<void()>& step) {
-  const auto deadline = std::chrono::steady_clock::now() + kChurnPatience;
-  for (int steps = 0; is_watched(arena.at(0)) != wanted; ++steps) {
-    if (std::getenv("SPILLWAY_TEST_UNCONSTRAINED") != nullptr) {
-      return;
-    }
-    if (std::chrono::steady_clock::now() > deadline) {
-      EXPECT(steps < steps_enough, "the arena is still {}", wanted ? "unregistered" : "registered");
-      fmt::print(stderr, "NOT TESTED: this machine is too slow for a mapping to churn\n");
-      return;
-    }
-    step();
-  }
-}
-
-HAZARD(churning_mapping_calms_down) {
-  Pages arena = map_arena();
-  const Pages ballast = spilled();
-  const auto spill_more = [] {
-    const Pages more = spilled();
-    SYS(munmap(more.at(0), more.bytes()));
-  };
-  repeat_until_watched_is(true, arena, 0, spill_more);
-  repeat_until_watched_is(false, arena, kStepsThatChurn, [&] {
-    for (int i = 0; i < kTurnoversInAStep; ++i) {
-      turn_over(arena);
-    }
-  });
-  turn_over(arena);
-  repeat_until_watched_is(true, arena, 0, spill_more);
-  spill_more();
-  arena.check_all();
-  ballast.check_all();
-}
-
-// The pager means to stop watching the arena, and by then cold pages have moved into its place.
 HAZARD(cold_pages_replace_a_churning_mapping) {
   Pages arena = map_arena();
   Pages cold = spilled();
@@ -100,7 +45,6 @@ HAZARD(cold_pages_replace_a_churning_mapping) {
       }
       SYS(mremap(cold.at(first), arena.bytes(), arena.bytes(), MREMAP_MAYMOVE | MREMAP_FIXED,
                  arena.at(0)));
-      usleep(25'000);  // Long enough for the pager to act on what it had seen.
       for (size_t i = 0; i < kArenaPages; ++i) {
         arena.now_holds(i, cold.tag(first + i));
       }

@@ -83,7 +83,7 @@ HAZARD(cold_shared_pages_outlive_the_process_that_mapped_them) {
   done.await();
 }
 
-// The children exist before the pager attaches, so none of them inherits a registered mapping.
+// The children are forked before any page exists, so their page tables have none of them.
 HAZARD(cold_shared_pages_are_seen_by_children_that_slept) {
   Pages pages(map_shared(oversize_pages()), oversize_pages());
   std::array<Pipe, 3> tags;
@@ -155,7 +155,6 @@ HAZARD(cold_shared_pages_move_shrink_grow_and_get_a_second_address) {
   twin.check_all();
 }
 
-// Both calls send the pager the same event. A running thread does not say what call it is in.
 HAZARD(cold_shared_pages_survive_a_discard_but_not_a_removal) {
   constexpr size_t kRun = 192;
   Pages pages = spilled_shared();
@@ -188,8 +187,6 @@ HAZARD(cold_shared_pages_survive_a_discard_but_not_a_removal) {
   }
 }
 
-// Each read of an event stirs all the threads that wait for one, and hides their calls for a
-// moment.
 HAZARD(cold_shared_pages_survive_discards_among_those_of_other_threads) {
   constexpr size_t kDiscards = 300;
   const Pages scratch = spilled();
@@ -222,13 +219,13 @@ HAZARD(cold_shared_pages_never_come_back_after_a_removal_by_pidfd) {
   pages.check_all();
 }
 
-HAZARD(cold_shared_pages_get_no_unregistered_mapping) {
+HAZARD(cold_shared_pages_are_mapped_anew_by_remap_file_pages) {
   const Pages pages = spilled_shared();
-  (void)remap_file_pages(pages.at(0), pages.bytes(), 0, 0, 0);
+  SYS(remap_file_pages(pages.at(0), pages.bytes(), 0, 0, 0));
   pages.check_all();
 }
 
-// The pager stops a new child by protecting the page where the kernel stores its id.
+// The kernel stores the id, as the child starts, in a page that is out.
 HAZARD(cold_shared_pages_take_the_id_of_a_new_child) {
   Pages pages(map_shared(oversize_pages()), oversize_pages());
   const Pages own = spilled();
@@ -329,14 +326,7 @@ HAZARD(cold_shared_pages_carry_futexes_and_robust_mutexes) {
   for (size_t region = 0; region < regions; ++region) {
     locked.await();
   }
-  for (int round = 0; round < 3; ++round) {
-    for (size_t page = 0; page < pages.count(); ++page) {
-      if (const size_t region = page / kSharedRegionPages;
-          page != mutex_page(region) && page != futex_page(region)) {
-        pages.write(page);
-      }
-    }
-  }
+  push_out(pages);
   size_t futexes_out = 0;
   for (size_t region = 0; region < regions; ++region) {
     futexes_out += pages.is_out(futex_page(region)) ? 1 : 0;
@@ -350,8 +340,7 @@ HAZARD(cold_shared_pages_carry_futexes_and_robust_mutexes) {
   }
 }
 
-// Punching out part of a huge page would clear that part and leave it in place. The pager wants to
-// take only part of the first, since it has a mutex that is held.
+// The first of the huge pages has a mutex that is held.
 HAZARD(cold_shared_pages_were_huge_pages) {
   constexpr size_t kHugeBytes = kSharedRegionPages * kPage;
   constexpr size_t kHugePages = 2;
@@ -374,8 +363,7 @@ HAZARD(cold_shared_pages_were_huge_pages) {
   pages.check_all();
 }
 
-// Pages that have only been read since they came back are write-protected, and are evicted on the
-// strength of that. A second mapping of them begins without protection.
+// Pages that have only been read since they came back can leave without being written again.
 HAZARD(cold_shared_pages_that_were_only_read_take_writes_through_any_mapping) {
   constexpr size_t kHeld = 16;
   Pages pages = spilled_shared();
@@ -457,27 +445,6 @@ HAZARD(cold_shared_pages_match_a_model_in_several_processes) {
     }
   };
   in_threads(kProcesses, [&](size_t process) { join_child(in_child([&] { walk(process); })); });
-}
-
-// The pager leaves alone a process that reads page tables, so that one's mapping is not registered.
-// It has to begin that before there is any need to attach to it.
-HAZARD(cold_shared_pages_are_none_of_those_that_an_unpaged_process_maps) {
-  Pages pages(map_shared(limit_pages() / 4), limit_pages() / 4);
-  const Pipe ready;
-  Pipe tags;
-  const pid_t stranger = in_child([&] {
-    SYS(open("/proc/self/pagemap", O_RDONLY));
-    tags.close_writing_end();
-    ready.post();
-    learn_tags(pages, tags);
-    pages.check_all();
-  });
-  ready.await();
-  pages.write_all();
-  press_on_memory();
-  EXPECT(pages.pages_out() == 0, "pages were taken from under an unregistered mapping");
-  send_tags(pages, tags);
-  join_child(stranger);
 }
 
 }  // namespace

@@ -149,7 +149,7 @@ HAZARD(seccomp_kills_on_privileged_calls) {
   page_on_and_fork(spilled());
 }
 
-HAZARD(seccomp_kills_on_nearly_all_that_the_helper_calls) {
+HAZARD(seccomp_kills_on_calls_that_change_privilege_or_protection) {
   filter_calls({SYS_capset, SYS_setgroups, SYS_setresgid, SYS_setresuid, SYS_seccomp, SYS_prctl,
                 SYS_recvmsg, SYS_munlock, SYS_mprotect},
                SECCOMP_RET_KILL_PROCESS);

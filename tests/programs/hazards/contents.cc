@@ -18,7 +18,7 @@ HAZARD(write_then_read) {
   pages.check_all();
 }
 
-// A pager that keeps the remote copy of a clean page must notice when it stops being clean.
+// A clean page keeps its copy in swap, which must not be used once the page has been written to.
 HAZARD(clean_pages_dirtied) {
   Pages pages = spilled();
   for (size_t round = 0; round < 3; ++round) {
@@ -32,7 +32,7 @@ HAZARD(clean_pages_dirtied) {
   pages.check_all();
 }
 
-// A pager may see which pages come next, and fetch scattered ones together.
+// Read-ahead may see which pages come next, and fetch scattered ones together.
 HAZARD(pages_behind_an_array_of_pointers) {
   Pages pages = spilled();
   std::vector<const char*> pointers;
@@ -133,23 +133,26 @@ HAZARD(many_small_mappings) {
   }
 }
 
-HAZARD(read_only_memory_comes_back_and_stays) {
-  const Pages constants = wholly_cold(Pages::map(limit_pages() / 3).at(0), limit_pages() / 3);
-  SYS(mprotect(constants.at(0), constants.bytes(), PROT_READ));
-  constants.check_all();
-  const Pages code = spilled();  // As costly to evict, so that the pager has no easier choice.
-  SYS(mprotect(code.at(0), code.bytes(), kReadWrite | PROT_EXEC));
-  code.check_all();
-  code.check_all();
-  EXPECT(constants.pages_out() == 0, "{} read-only pages have left", constants.pages_out());
-  constants.check_all();
-}
-
-// UFFDIO_MOVE takes pages only from writable mappings, into ones with the same protection.
 void read_with_protection(int protection) {
   const Pages pages = spilled();
   SYS(mprotect(pages.at(0), pages.bytes(), protection));
   pages.check_all();
+  expect_overflow_out(pages.pages_out());
+  pages.check_all();
+}
+
+HAZARD(read_only_memory) {
+  read_with_protection(PROT_READ);
+}
+
+// Linux 6.10 and later.
+HAZARD(sealed_read_only_memory) {
+  constexpr long kSeal = 462;
+  const Pages pages = spilled();
+  SYS(mprotect(pages.at(0), pages.bytes(), PROT_READ));
+  SYS(syscall(kSeal, pages.at(0), pages.bytes(), 0));
+  pages.check_all();
+  expect_overflow_out(pages.pages_out());
   pages.check_all();
 }
 
@@ -197,11 +200,10 @@ HAZARD(locked_pages_stay) {
 
 HAZARD(private_file_mapping) {
   const int file = scratch_file();
-  const size_t count = limit_pages() / 8;
+  const size_t count = oversize_pages();
   SYS(ftruncate(file, static_cast<off_t>(count * kPage)));
   Pages copied = Pages::map(count, MAP_PRIVATE, file);
-  copied.write_all();
-  spilled().check_all();
+  spill(copied);
   copied.check_all();
 }
 

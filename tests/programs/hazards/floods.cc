@@ -72,7 +72,6 @@ HAZARD(flood_by_read) {
   });
 }
 
-// Under a large limit the pager lets such mappings go unregistered, until one is filled in earnest.
 HAZARD(flood_after_short_lived_mappings) {
   constexpr int kBursts = 3;
   constexpr int kTemporaries = 48;
@@ -98,7 +97,7 @@ HAZARD(flood_after_short_lived_mappings) {
   ballast.check_all();
 }
 
-// In these, a process that has no helper yet passes the limit within one system call.
+// In these, a process passes the limit within one system call.
 HAZARD(one_large_populate) {
   Pages pages = Pages::map(oversize_pages(), kPrivate | MAP_POPULATE);
   spill(pages);

@@ -1,4 +1,4 @@
-// Programs that once made the pager repeat a fault for ever.
+// Faults that could be repeated for ever.
 
 #include <fcntl.h>
 #include <sched.h>
@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <fstream>
 #include <latch>
 #include <thread>
 
@@ -15,55 +14,14 @@
 namespace programs {
 namespace {
 
-// The kernel lets such a mapping be registered with a userfaultfd, but not be filled through one.
 HAZARD(private_mapping_of_dev_zero) {
-  Pages zero = Pages::map(limit_pages() / 3, MAP_PRIVATE, SYS(open("/dev/zero", O_RDWR)));
+  Pages zero = Pages::map(2 * oversize_pages(), MAP_PRIVATE, SYS(open("/dev/zero", O_RDWR)));
   for (size_t i = 0; i < zero.count() / 2; ++i) {
     zero.write(i);
   }
-  const Pages pressure = spilled();
-  pressure.check_all();
+  expect_overflow_out(absent_pages(zero.at(0), zero.count() / 2));
   zero.check_all();
-  zero.write_all();
-  pressure.check_all();
-  zero.check_all();
-}
-
-bool is_registered(const void* mapping) {
-  std::ifstream smaps("/proc/self/smaps");
-  const std::string start = fmt::format("{:x}-", reinterpret_cast<uintptr_t>(mapping));
-  std::string line;
-  while (std::getline(smaps, line) && !line.starts_with(start)) {
-  }
-  while (std::getline(smaps, line) && !line.starts_with("VmFlags:")) {
-  }
-  return line.find(" um") != line.npos;
-}
-
-// With faulty_userfaultfd.cc in the pager, it appears for sure just as the pager is registering the
-// new mapping and the hole below that. No fault is served meanwhile, so all else is locked.
-HAZARD(dev_zero_appears_beside_a_new_mapping) {
-  const char* const trigger = getenv("BLOCK_REGISTERS");
-  const int device = SYS(open("/dev/zero", O_RDWR));
-  SYS(mlockall(MCL_CURRENT | MCL_ONFAULT));
-  const Pages pressure = spilled();
-  const size_t count = limit_pages() / 4;
-  usleep(200'000);  // For the pager to finish with the mappings so far.
-  const int waits = trigger != nullptr ? SYS(creat(trigger, S_IRUSR | S_IWUSR)) : -1;
-  SYS(mmap(nullptr, 2 * count * kPage, kReadWrite, kPrivate, -1, 0));
-  while (trigger != nullptr && lseek(waits, 0, SEEK_END) == 0) {
-    usleep(1000);
-  }
-  void* const address = SYS(mmap(nullptr, count * kPage, kReadWrite, MAP_PRIVATE, device, 0));
-  if (trigger != nullptr) {
-    SYS(unlink(trigger));
-    while (!is_registered(address)) {
-      usleep(1000);
-    }
-  }
-  Pages zero(address, count);
-  zero.write_all();
-  pressure.check_all();
+  spill(zero);
   zero.check_all();
 }
 
@@ -73,8 +31,7 @@ int allowed_processors() {
   return CPU_COUNT(&allowed);
 }
 
-// An interrupted nanosleep() writes the time that is left. With the signal still pending, a fault
-// on that does not sleep, but is raised again and again. A ptrace stop has the same effect.
+// An interrupted nanosleep() writes the time that is left, and so faults with the signal pending.
 void interrupt_sleepers_on_cold_pages(const std::function<void()>& meanwhile) {
   constexpr size_t kSleepers = 200;
   constexpr size_t kStride = 8;
@@ -107,8 +64,6 @@ HAZARD(many_threads_fault_in_a_call_with_a_signal_pending) {
   interrupt_sleepers_on_cold_pages([] {});
 }
 
-// The kernel hands over an event only while no fault is queued, and takes no page while an event
-// is.
 HAZARD(others_discard_while_many_threads_fault_with_a_signal_pending) {
   constexpr size_t kDiscarders = 100;
   constexpr int kRounds = 5;

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
+#include <functional>
 #include <source_location>
+#include <thread>
 
 #include "kit/expect.h"
 #include "kit/pages.h"
@@ -9,7 +12,7 @@
 
 namespace programs {
 
-// No hazard depends on which pages the pager picks. Each one's subject is half as large again as
+// No hazard depends on which pages are paged out. Each one's subject is half as large again as
 // the limit, so a third of it must be out under any policy, and mincore() confirms that it is.
 size_t limit_pages();
 size_t oversize_pages();
@@ -26,13 +29,23 @@ Pages spilled(std::source_location where = std::source_location::current());
 // The same, but anonymous and shared.
 Pages spilled_shared(std::source_location where = std::source_location::current());
 
-// Gives the pager every reason to evict whatever else there is.
+// Gives the kernel every reason to page out whatever else there is.
 void press_on_memory();
 
-// Writes these mapped pages, and then others until all of these are out, or failing that, half.
-Pages wholly_cold(void* base, size_t count);
+// Writes other pages until all of these are out, or failing that, half. Fails if fewer are.
+void push_out(const Pages& pages, std::source_location where = std::source_location::current());
 
-// Has a child trace the calling thread from now on, so that no pager can.
+// Writes these mapped pages, and pushes them out.
+Pages wholly_cold(void* base, size_t count,
+                  std::source_location where = std::source_location::current());
+
+// Moves these spilled pages about and reads them, so that pages come and go until it is destroyed.
+// Nothing else may use them from then on.
+std::jthread keep_paging(const Pages& pages, int rest_milliseconds = 10);
+
+void repeat_for(std::chrono::milliseconds duration, const std::function<void()>& step);
+
+// Has a child trace the calling thread from now on.
 void get_a_debugger();
 
 // Replaces this process with one that runs the named hazard under the same limit.

@@ -97,7 +97,7 @@ HAZARD(page_cache_competes) {
   pages.check_all();
 }
 
-// The kernel reads these without waiting for a pager, and takes a missing page for their end.
+// The kernel would take a page that it cannot get for their end.
 HAZARD(command_line_and_environment_stay_readable) {
   if (getenv("PADDING") == nullptr) {
     SYS(setenv("PADDING", std::string(16 * kPage, 'x').c_str(), 0));

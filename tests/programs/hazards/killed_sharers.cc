@@ -1,11 +1,11 @@
-// A process that shares the memory is killed inside a change of layout, which is never reported.
+// A process that shares the memory is killed as it changes the layout.
 
-#include <fcntl.h>
 #include <sched.h>
 #include <signal.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <thread>
 
 #include "hazards/hazard.h"
@@ -13,40 +13,26 @@
 namespace programs {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr size_t kMovedPages = 4 * kPagesPerMiB;
 constexpr int kMoveToPlace = MREMAP_MAYMOVE | MREMAP_FIXED;
 
-std::chrono::milliseconds time_to_be_seen() {
-  return getenv("SEEN_FIRST") != nullptr ? 1000ms : 0ms;
-}
-
-// Has a process that shares the memory make the change, and kills it while its event is unread.
-// It takes slow_reading.cc to be in time.
+// The kill comes just before, during or just after the change.
 void be_killed_during(const std::function<void()>& change) {
   std::vector<char> stack(16 * kPage, 1);
-  std::this_thread::sleep_for(200ms);  // So that the pager has nothing else to read.
-  const auto run = [](void* body) {
-    std::this_thread::sleep_for(time_to_be_seen());
-    if (const char* trigger = getenv("STALL_TRIGGER")) {
-      close(creat(trigger, S_IRUSR));
-    }
-    (*static_cast<const std::function<void()>*>(body))();
+  std::atomic<bool> begun = false;
+  std::function<void()> body = [&] {
+    begun = true;
+    change();
+  };
+  const auto run = [](void* call) {
+    (*static_cast<std::function<void()>*>(call))();
     return 0;
   };
-  const bool is_plain = getenv("PLAIN_SHARER") != nullptr;
-  const pid_t sharer =
-      clone(run, stack.data() + stack.size(), (is_plain ? CLONE_VM : kShareMemory) | SIGCHLD,
-            const_cast<std::function<void()>*>(&change));
-  if (is_plain && sharer < 0 && errno == EPERM) {
-    return change();
+  const pid_t sharer = SYS(clone(run, stack.data() + stack.size(), CLONE_VM | SIGCHLD, &body));
+  while (!begun) {
+    std::this_thread::yield();
   }
-  SYS(sharer);
-  std::this_thread::sleep_for(time_to_be_seen() + (getenv("KILL_AT_ONCE") ? 2ms : 150ms));
-  if (getenv("STALL_TRIGGER") != nullptr) {
-    SYS(kill(sharer, SIGKILL));
-  }
+  SYS(kill(sharer, SIGKILL));
   SYS(waitpid(sharer, nullptr, 0));
 }
 
@@ -63,19 +49,10 @@ HAZARD(sharer_is_killed_in_a_discard) {
   }));
 }
 
-// MADV_FREE leaves markers. Its event is read together with another thread's.
 HAZARD(sharer_is_killed_in_an_unmapping_after_pages_were_freed) {
   constexpr size_t kPages = kPagesPerMiB;
   const Pages all = wholly_cold(Pages::map(3 * kPages).at(0), 3 * kPages);
-  std::this_thread::sleep_for(200ms);  // So that the pager has nothing else to read.
-  std::thread other([&] {
-    std::this_thread::sleep_for(100ms);
-    SYS(munmap(all.at(2 * kPages), kPage));
-  });
-  std::this_thread::sleep_for(50ms);
-  if (const char* trigger = getenv("STALL_TRIGGER")) {
-    close(creat(trigger, S_IRUSR));
-  }
+  std::thread other([&] { SYS(munmap(all.at(2 * kPages), kPage)); });
   SYS(madvise(all.at(0), kPages * kPage, MADV_FREE));
   other.join();
   be_killed_during([&] { munmap(all.at(kPages), kPages * kPage); });
@@ -97,7 +74,8 @@ void have_a_killed_sharer_move(Pages& pages, void* to, int flags = 0) {
     mremap(pages.at(0), pages.bytes(), pages.bytes(), kMoveToPlace | flags, to);
   };
   be_killed_during(move);
-  if (msync(to, kPage, MS_ASYNC) < 0) {  // It was killed before it could begin.
+  const bool has_moved = msync(to, kPage, MS_ASYNC) == 0 && !mismatch(to, pages.tag(0));
+  if (!has_moved) {
     move();
   }
   pages.now_at(to, pages.count());
@@ -167,7 +145,6 @@ HAZARD(sharer_is_killed_in_a_move_whose_old_place_is_then_discarded) {
   });
 }
 
-// Nothing tells which block went where, so SIGBUS is the best that can come of it.
 HAZARD(sharer_is_killed_in_a_move_and_another_in_a_second) {
   Pages pages = cold_block();
   Pages others = cold_block();

@@ -1,4 +1,4 @@
-// mremap() fills the new part of a locked mapping before it tells a pager of the move.
+// mremap() fills the new part of a locked mapping, and must find room for it.
 
 #include <linux/seccomp.h>
 #include <sched.h>
@@ -24,30 +24,16 @@ void* move_and_extend(void* from, size_t old_pages, size_t new_pages, void* to =
   return to;
 }
 
-// As realloc() does it under mlockall(). The kernel fills the new part before it reports the move.
+// As realloc() does it under mlockall().
 void move_and_extend_locked_pages(
     const std::function<void(const std::function<void()>&)>& have_done) {
   constexpr size_t kPages = 2 * kPagesPerMiB;
   Pages pages = wholly_cold(Pages::map(kPages).at(0), kPages);
   const Pages ballast = spilled();
   SYS(mlock(pages.at(0), pages.bytes()));
-  const char* const growth = getenv("GROWTH_MIB");
-  const size_t count = kPages + (growth != nullptr ? std::stoul(growth) : 2) * kPagesPerMiB;
+  const size_t count = kPages + limit_pages() / 4;
   void* const place = Pages::map(count).at(0);
-  if (getenv("DEBUGGED") != nullptr) {
-    get_a_debugger();
-  }
-  if (getenv("FILTERED") != nullptr) {
-    filter_calls({SYS_madvise}, SECCOMP_RET_ERRNO | EPERM);
-  }
-  if (getenv("SIGNALS") != nullptr) {
-    signal(SIGUSR1, [](int) {});
-    sigevent event{.sigev_signo = SIGUSR1, .sigev_notify = SIGEV_SIGNAL};
-    const itimerspec often{{0, 5'000'000}, {0, 5'000'000}};
-    timer_t timer{};
-    SYS(timer_create(CLOCK_MONOTONIC, &event, &timer));
-    SYS(timer_settime(timer, 0, &often, nullptr));
-  }
+
   alarm(30);
   have_done([&] { SYS(mremap(pages.at(0), pages.bytes(), count * kPage, kToThere, place)); });
   pages.now_at(place, count);
@@ -74,8 +60,7 @@ HAZARD(sharer_moves_and_extends_a_locked_mapping) {
 }
 
 // With no old pages, the call duplicates the mapping.
-void widen_locked_window(size_t old_pages, size_t count) {
-  // The windows lie just below the whole, since pages that one could grow over stay resident.
+void widen_locked_window(size_t old_pages, size_t count, int protection) {
   const Pages area = Pages::map(count + 1 + oversize_pages());
   Pages pages(SYS(mmap(area.at(count + 1), oversize_pages() * kPage, kReadWrite,
                        kAnonymousShared | MAP_FIXED, -1, 0)),
@@ -83,28 +68,25 @@ void widen_locked_window(size_t old_pages, size_t count) {
   spill(pages);
   void* const window = SYS(mremap(pages.at(0), 0, kPage, kToThere, area.at(count)));
   SYS(mlock(window, kPage));
-  const bool read_only = getenv("READ_ONLY") != nullptr;
-  if (read_only) {
-    SYS(mprotect(window, kPage, PROT_READ));
-  }
+  SYS(mprotect(window, kPage, protection));
   press_on_memory();
   expect_were_out(absent_pages(pages.at(0), count), 1);
   Pages view = pages;
   view.now_at(move_and_extend(window, old_pages, count, area.at(0)), count);
-  EXPECT(!read_only || view.pages_out() == 0, "not all of it is in memory");
+  EXPECT(view.pages_out() == 0, "not all of it is in memory");
   view.check_all();
   pages.check_all();
 }
 
 HAZARD(locked_window_on_shared_memory_is_widened_over_cold_pages) {
-  widen_locked_window(1, 3 * kPagesPerMiB);
+  widen_locked_window(1, 3 * kPagesPerMiB, kReadWrite);
 }
 
-HAZARD(locked_window_on_shared_memory_is_duplicated_over_more_than_the_reserve) {
-  widen_locked_window(0, limit_pages() / 3);
+HAZARD(locked_window_on_shared_memory_is_duplicated_over_cold_pages) {
+  widen_locked_window(0, limit_pages() / 3, PROT_READ);
 }
 
-HAZARD(locked_mapping_grows_by_more_than_the_reserve_as_it_moves) {
+HAZARD(locked_mapping_grows_to_half_the_limit_as_it_moves) {
   const Pages pressure = spilled();
   Pages pages = Pages::map(kPagesPerMiB);
   pages.write_all();
@@ -118,7 +100,6 @@ HAZARD(locked_mapping_grows_by_more_than_the_reserve_as_it_moves) {
   pages.check_all();
 }
 
-// The pages that it replaces have left, but may not have their markers yet.
 HAZARD(locked_mapping_grows_over_pages_as_they_leave) {
   constexpr size_t kBlockPages = 2 * kPagesPerMiB;
   Pages pressure = spilled();
@@ -190,7 +171,6 @@ void grow_beside_forks(const Pages& pressure) {
     }
   });
   for (size_t round = 0; round < 20; ++round) {
-    // It is part of a mapping that the pager has registered.
     Pages pages(pressure.at(2 * round), 1);
     pages.write_all();
     SYS(mlock(pages.at(0), kPage));
@@ -202,23 +182,13 @@ void grow_beside_forks(const Pages& pressure) {
 
 HAZARD(locked_mappings_grow_and_move_while_another_thread_forks) {
   const Pages pressure = spilled();
-  if (const char* const when = getenv("IN_A_CHILD")) {
-    join_child(in_child([&] {
-      if (std::string_view(when) == "attached") {  // Its own pages leave only once it has a helper.
-        SYS(munmap(spilled().at(0), pressure.bytes()));
-      }
-      grow_beside_forks(pressure);
-    }));
-  } else {
-    grow_beside_forks(pressure);
-  }
+  join_child(in_child([&] { grow_beside_forks(pressure); }));
+  grow_beside_forks(pressure);
 }
 
-// Each child begins before the pager has attached to it. A window on shared memory grows over cold
-// pages.
-HAZARD(locked_mappings_grow_and_move_beside_forks_in_new_children) {
+// With `shared`, a window on shared memory grows over cold pages.
+void grow_in_new_children(bool shared) {
   constexpr size_t kGrown = kPagesPerMiB;
-  const bool shared = getenv("SHARED") != nullptr;
   const Pages all = shared ? spilled_shared() : spilled();
   for (size_t first = 0; first < 20 * kGrown; first += kGrown) {
     void* const window =
@@ -238,6 +208,14 @@ HAZARD(locked_mappings_grow_and_move_beside_forks_in_new_children) {
     }));
   }
   all.check_all();
+}
+
+HAZARD(locked_mappings_grow_and_move_beside_forks_in_new_children) {
+  grow_in_new_children(false);
+}
+
+HAZARD(locked_shared_mappings_grow_and_move_beside_forks_in_new_children) {
+  grow_in_new_children(true);
 }
 
 }  // namespace

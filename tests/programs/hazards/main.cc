@@ -65,16 +65,44 @@ void press_on_memory() {
   }
 }
 
-Pages wholly_cold(void* base, size_t count) {
-  Pages pages(base, count);
-  pages.write_all();
+void push_out(const Pages& pages, std::source_location where) {
   constexpr int kMostRounds = 20;
-  for (int round = 0; round < kMostRounds && pages.pages_out() < count; ++round) {
+  for (int round = 0; round < kMostRounds && pages.pages_out() < pages.count(); ++round) {
     const Pages pressure = spilled();
     SYS(munmap(pressure.at(0), pressure.bytes()));
   }
-  expect_were_out(pages.pages_out(), count / 2);
+  expect_were_out(pages.pages_out(), pages.count() / 2, where);
+}
+
+Pages wholly_cold(void* base, size_t count, std::source_location where) {
+  Pages pages(base, count);
+  pages.write_all();
+  push_out(pages, where);
   return pages;
+}
+
+std::jthread keep_paging(const Pages& pages, int rest_milliseconds) {
+  return std::jthread([moving = pages, rest_milliseconds](const std::stop_token& token) mutable {
+    // Far from where the kernel puts new stacks and arenas, which a move would destroy.
+    constexpr uintptr_t kRemote = 0x3000'0000'0000;
+    constexpr int kFlags = MREMAP_MAYMOVE | MREMAP_FIXED;
+    for (size_t move = 0, next = 0; !token.stop_requested(); ++move) {
+      void* const there = reinterpret_cast<void*>(kRemote + move % 2 * moving.bytes());
+      moving.now_at(SYS(mremap(moving.at(0), moving.bytes(), moving.bytes(), kFlags, there)),
+                    moving.count());
+      for (size_t read = 0; read < kPagesPerMiB; ++read) {
+        moving.check(next++ % moving.count());
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(rest_milliseconds));
+    }
+  });
+}
+
+void repeat_for(std::chrono::milliseconds duration, const std::function<void()>& step) {
+  for (const auto end = std::chrono::steady_clock::now() + duration;
+       std::chrono::steady_clock::now() < end;) {
+    step();
+  }
 }
 
 void get_a_debugger() {
@@ -82,8 +110,7 @@ void get_a_debugger() {
   const pid_t traced = gettid();
   in_child([&] {
     SYS(prctl(PR_SET_PDEATHSIG, SIGKILL));
-    while (ptrace(PTRACE_SEIZE, traced, 0, 0) < 0) {  // The pager may have it just now.
-    }
+    SYS(ptrace(PTRACE_SEIZE, traced, 0, 0));
     attached.post();
     for (int status = 0; waitpid(traced, &status, 0) > 0 && WIFSTOPPED(status);) {
       ptrace(PTRACE_CONT, traced, 0, WSTOPSIG(status));

@@ -23,7 +23,6 @@ HAZARD(exit_word_of_a_sharer_is_cleared) {
       SYS(clone(wait_for_ever, stack.data() + stack.size(),
                 kShareMemory | CLONE_CHILD_CLEARTID | SIGCHLD, nullptr, nullptr, nullptr, word));
   for (int round = 0; round < 6; ++round) {
-    usleep(50'000);  // It is asked when a second look has found it.
     SYS(munmap(spilled().at(0), pages.bytes()));
   }
   SYS(kill(sharer, SIGKILL));

@@ -1,4 +1,4 @@
-// Changes that are made after a fork has copied the memory, and before a pager has heard of it.
+// Changes that are made after a fork has copied the memory, and before the child runs.
 
 #include <fcntl.h>
 #include <linux/userfaultfd.h>
@@ -25,7 +25,7 @@ namespace {
 // userfaultfds in the order of their lowest pages, and waits for each.
 class Overtaker {
  public:
-  // Locks the memory that there is so far, since a pager can serve no fault during the delay.
+  // Locks the memory that there is so far, so that only the subject has pages out.
   Overtaker(std::chrono::milliseconds delay, const std::function<void()>& change) {
     constexpr uintptr_t kBelowAllElse = 0x10'0000;
     const int turnstile = own_userfaultfd(UFFD_FEATURE_EVENT_FORK);
@@ -69,8 +69,7 @@ void advise_subject(int advice) {
   SYS(madvise(kSubject, kSubjectBytes, advice));
 }
 
-// The fork begins in the handler of a signal that has withdrawn a fault. Under slow_reading.cc, the
-// pager has seen that fault, and finds the discard in its place.
+// The fork begins in the handler of a signal.
 HAZARD(discard_overtakes_fork) {
   using namespace std::chrono_literals;
   const Overtaker overtaker(500ms, [] { advise_subject(MADV_DONTNEED); });
@@ -83,13 +82,9 @@ HAZARD(discard_overtakes_fork) {
       _exit(0);
     }
   });
-  pages.check(pages.count() - 1);  // So that the pager sees the layout at rest.
   size_t cold = 0;
   while (cold + 1 < pages.count() && !pages.is_out(cold)) {
     ++cold;
-  }
-  if (const char* trigger = getenv("STALL_TRIGGER")) {
-    close(SYS(creat(trigger, S_IRUSR)));
   }
   ualarm(std::chrono::microseconds(50ms).count(), 0);
   (void)*static_cast<volatile char*>(pages.at(cold));
@@ -304,7 +299,7 @@ HAZARD(fork_straight_after_many_discards) {
   }
 }
 
-// Either order is right, and no page may be called lost.
+// Either order is right.
 HAZARD(fork_while_another_thread_discards) {
   constexpr size_t kChildren = 60;
   Pages pages = spilled();

@@ -1,4 +1,4 @@
-// Programs with a userfaultfd of their own. Any of its calls may be refused, but none may do harm.
+// Programs with a userfaultfd of their own. The kernel may refuse a call, but none may do harm.
 
 #include <linux/userfaultfd.h>
 #include <signal.h>
@@ -57,7 +57,7 @@ HAZARD(unregister_what_was_never_registered) {
 HAZARD(move_cold_pages_with_own_userfaultfd) {
   const int own = own_userfaultfd(0);
   const Pages destination = Pages::map(limit_pages() / 2);
-  try_to_register(own, destination);
+  EXPECT(try_to_register(own, destination), "it was refused");
   Pages pages = spilled();
   if (ioctl_somehow(
           own, kMove,
@@ -68,7 +68,6 @@ HAZARD(move_cold_pages_with_own_userfaultfd) {
   pages.check_all();
 }
 
-// A pager evicts by regions, and the kernel does not tell it whose a registration is.
 HAZARD(own_userfaultfd_beside_cold_pages) {
   constexpr size_t kRegion = 2 * kPagesPerMiB;
   const Pages all = Pages::map(2 * kRegion);
@@ -76,7 +75,7 @@ HAZARD(own_userfaultfd_beside_cold_pages) {
   Pages mine(all.at(first), kRegion / 2);
   mine.write_all();
   const int own = own_userfaultfd(0);
-  try_to_register(own, mine);
+  EXPECT(try_to_register(own, mine), "it was refused");
   wholly_cold(all.at(first + kRegion / 2), kRegion / 2);
   SYS(close(own));
   mine.check_all();

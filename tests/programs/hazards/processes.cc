@@ -30,8 +30,6 @@ HAZARD(fork_and_both_write) {
   pages.check_all();
 }
 
-// All that is resident is shared with a sleeping child, and UFFDIO_MOVE refuses shared pages.
-// Its growth has the pager attach to the child straight after the fork.
 HAZARD(child_grows_at_once) {
   constexpr size_t kChildren = 4;
   const Pages pages = spilled();
@@ -43,7 +41,6 @@ HAZARD(child_grows_at_once) {
   }
 }
 
-// The call cannot be interrupted, so the pager cannot attach to the child after it has begun.
 HAZARD(child_makes_one_large_read_at_once) {
   Pages pages = spilled();
   const int holes = scratch_file();
@@ -57,7 +54,6 @@ HAZARD(child_makes_one_large_read_at_once) {
   pages.check_all();
 }
 
-// The pager cuts the call short with a poisoned page, which the other process must not meet.
 HAZARD(child_makes_one_large_read_beside_a_process_in_its_memory) {
   Pages pages = spilled();
   const Pages stack = Pages::map(kPagesPerMiB);
@@ -102,7 +98,7 @@ HAZARD(fork_before_the_limit) {
     go.await();
     shared.check_all();
   });
-  spilled().check_all();
+  push_out(shared);
   shared.check_all();
   go.post();
   join_child(child);
@@ -280,7 +276,6 @@ HAZARD(no_strange_children) {
   pages.check_all();
 }
 
-// A helper that kept a copy of the program's descriptors would hold the pipe open.
 HAZARD(closed_pipe_ends) {
   constexpr int kPatienceMs = 10'000;
   Pipe pipe;
@@ -292,7 +287,7 @@ HAZARD(closed_pipe_ends) {
   pages.check_all();
 }
 
-// A helper that outlived its process would keep the memory of each, locked here, for ever.
+// Whatever outlived them with their memory, which is locked, would fill the limit.
 HAZARD(dead_processes_free_memory) {
   constexpr size_t kChildren = 6;
   for (size_t i = 0; i < kChildren; ++i) {

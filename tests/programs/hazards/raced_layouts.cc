@@ -1,4 +1,4 @@
-// Changes of layout whose effect on cold pages no event, and no thread's call, tells for certain.
+// Changes of layout that race with paging, or with each other.
 
 #include <fcntl.h>
 #include <linux/sched.h>
@@ -23,15 +23,7 @@ using namespace std::chrono_literals;
 
 constexpr int kMoveTo = MREMAP_MAYMOVE | MREMAP_FIXED;
 
-void repeat_for(std::chrono::milliseconds duration, const std::function<void()>& step) {
-  for (const auto end = std::chrono::steady_clock::now() + duration;
-       std::chrono::steady_clock::now() < end;) {
-    step();
-  }
-}
-
-// Keeps the pager evicting. Its faults come inside system calls and are withdrawn by signals, so an
-// event often takes the place of one.
+// Keeps pages coming and going, by faults inside system calls while signals arrive.
 class Background {
  public:
   Background() {
@@ -64,7 +56,7 @@ class Background {
   std::jthread profiler_;
 };
 
-// As free() and calloc() do it. The pager may register the new mapping before it hears of the old.
+// As free() and calloc() do it.
 HAZARD(threads_map_over_cold_pages) {
   constexpr size_t kThreads = 6;
   constexpr size_t kMostPages = 8;
@@ -107,7 +99,7 @@ HAZARD(threads_move_cold_pages_beside_an_unusual_discard) {
   all.check_all();
 }
 
-// The whole mapping is always on its way out, so these calls come between evictions and markers.
+// The whole mapping is always on its way out.
 HAZARD(change_pages_as_they_leave) {
   Pages pages = spilled();
   char* const away = Pages::map(pages.count()).at(0);
@@ -151,13 +143,12 @@ HAZARD(change_pages_as_they_leave) {
   pages.check_all();
 }
 
-// The pager cannot hold it, and so may not see the layout at rest until the last move.
 HAZARD(many_moves_under_a_debugger) {
   constexpr size_t kPages = 8 * kPagesPerMiB;
   constexpr int kRounds = 1000;
   Pages pages = wholly_cold(Pages::map(kPages).at(0), kPages);
   char* const away = Pages::map(kPages).at(0);
-  SYS(madvise(pages.at(1), kPage, MADV_FREE));  // Leaves a marker that no order accounts for.
+  SYS(madvise(pages.at(1), kPage, MADV_FREE));
   get_a_debugger();
   for (int round = 0; round < kRounds; ++round) {
     SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(), kMoveTo | MREMAP_DONTUNMAP, away));
@@ -167,7 +158,7 @@ HAZARD(many_moves_under_a_debugger) {
   pages.check_all();
 }
 
-// Linux 6.10 and later. The kernel reports the range as unmapped before it meets the seal.
+// Linux 6.10 and later.
 HAZARD(fail_to_unmap_beside_a_seal) {
   constexpr long kSeal = 462;
   constexpr size_t kPages = 8 * kPagesPerMiB;

@@ -13,7 +13,6 @@
 #include <utility>
 
 #include "hazard.h"
-#include "hazards/stops.h"
 #include "kit/ring.h"
 
 namespace programs {
@@ -23,11 +22,11 @@ constexpr std::array<uint32_t, 4> kKindsOfRing = {
     0, IORING_SETUP_SQPOLL, IORING_SETUP_R_DISABLED,
     IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN};
 
-// The ring must work, and either refuse a guard or leave zeros behind it.
+// The ring must work, and leave zeros behind a guard. Kernels before 6.13 have none.
 void try_guard(const Ring& ring, Pages& pages) {
   EXPECT(ring.perform({.opcode = IORING_OP_NOP}) == 0, "the ring does not work");
   const int result = ring.advise(pages, kInstallGuard);
-  EXPECT(result == 0 || result == -EACCES || result == -EINVAL, "the guard gave {}", result);
+  EXPECT(result == 0 || madvise(nullptr, 0, kInstallGuard) < 0, "the guard gave {}", result);
   if (result == 0) {
     EXPECT(ring.advise(pages, kRemoveGuard) == 0, "the guard cannot be removed");
     pages.now_zeros();
@@ -58,7 +57,7 @@ HAZARD(guard_through_a_ring) {
   try_every_kind();
 }
 
-HAZARD(a_request_waits_in_a_rings_worker_despite_stops) {
+HAZARD(a_request_waits_in_a_rings_worker_while_pages_move) {
   const Pages pages = spilled();
   const Pipe pipe;
   std::array<int, 2> sockets{};
@@ -67,7 +66,7 @@ HAZARD(a_request_waits_in_a_rings_worker_despite_stops) {
     while (!some_thread_sleeps_in("unix_stream")) {
       usleep(10'000);
     }
-    const std::jthread mover = provoke_stops(pages);
+    const std::jthread paging = keep_paging(pages);
     usleep(150'000);
     SYS(write(sockets[1], "hello", 5));
   });

@@ -1,4 +1,4 @@
-// Shared memory stays one memory, however hard the private memory beside it is paged.
+// Every kind of shared memory may outgrow the limit, and stays one memory.
 
 #include <fcntl.h>
 #include <sys/shm.h>
@@ -9,14 +9,10 @@
 namespace programs {
 namespace {
 
-size_t shared_pages() {
-  return limit_pages() / 4;
-}
-
 // The child writes each page and sends its tag; the parent must see the same.
 void share_with_child(Pages shared) {
-  shared.write_all();
   const Pages own = spilled();
+  spill(shared);
   Pipe tags;
   const pid_t child = in_child([&] {
     own.check_all();
@@ -40,12 +36,12 @@ void share_with_child(Pages shared) {
 }
 
 void share_file(int file) {
-  SYS(ftruncate(file, static_cast<off_t>(shared_pages() * kPage)));
-  share_with_child(Pages::map(shared_pages(), MAP_SHARED, file));
+  SYS(ftruncate(file, static_cast<off_t>(oversize_pages() * kPage)));
+  share_with_child(Pages::map(oversize_pages(), MAP_SHARED, file));
 }
 
 HAZARD(shared_anonymous) {
-  share_with_child(Pages::map(shared_pages(), MAP_SHARED | MAP_ANONYMOUS));
+  share_with_child(Pages::map(oversize_pages(), MAP_SHARED | MAP_ANONYMOUS));
 }
 
 HAZARD(shared_memfd) {
@@ -57,10 +53,10 @@ HAZARD(shared_tmpfs) {
 }
 
 HAZARD(shared_system_v) {
-  const int segment = SYS(shmget(IPC_PRIVATE, shared_pages() * kPage, S_IRUSR | S_IWUSR));
+  const int segment = SYS(shmget(IPC_PRIVATE, oversize_pages() * kPage, S_IRUSR | S_IWUSR));
   void* const address = SYS(shmat(segment, nullptr, 0));
   SYS(shmctl(segment, IPC_RMID, nullptr));
-  share_with_child(Pages(address, shared_pages()));
+  share_with_child(Pages(address, oversize_pages()));
 }
 
 // Shared memory that arrives when the container is already full must push private pages out.

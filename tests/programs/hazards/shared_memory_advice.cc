@@ -1,5 +1,4 @@
-// MADV_REMOVE empties shared pages, and MADV_DONTNEED leaves them as they are. The pager gets the
-// same event for both, and cannot always find the thread that has sent it.
+// MADV_REMOVE empties shared pages, and MADV_DONTNEED leaves them as they are.
 
 #include <fcntl.h>
 #include <sched.h>
@@ -49,14 +48,12 @@ HAZARD(cold_shared_pages_follow_advice_by_pidfd) {
   });
 }
 
-// A ring that the pager has restricted takes no advice.
 HAZARD(cold_shared_pages_follow_advice_by_a_ring) {
   const Ring ring;
   expect_advice_is_followed(oversize_shared(), [&](char* start, size_t bytes, int advice) {
     const int result = ring.advise(Pages(start, bytes / kPage), advice);
-    EXPECT(result == 0 || (result == -EACCES && getenv("RINGS_ARE_TRUSTED") == nullptr),
-           "the ring gave {}", result);
-    return result == 0;
+    EXPECT(result == 0, "the ring gave {}", result);
+    return true;
   });
 }
 
@@ -91,7 +88,6 @@ HAZARD(cold_shared_pages_follow_the_advice_of_a_child_that_shares_the_memory) {
   });
 }
 
-// A thread that faults in a system call cannot be stopped until its page is in.
 HAZARD(cold_shared_pages_follow_advice_while_other_threads_fault_in_system_calls) {
   const Pages heap = spilled();
   std::vector<std::jthread> writers;
@@ -135,15 +131,12 @@ HAZARD(cold_shared_pages_are_removed_while_another_thread_changes_a_protection) 
   pages.check_all();
 }
 
-// Under slow_naming.cc, each child has gone before the pager can tell which process it was.
 HAZARD(cold_shared_pages_survive_children_that_discard_private_memory_and_exit) {
   constexpr int kChildren = 20;
   Pages scratch = Pages::map(2);
   scratch.write_all();
   Pages pages = oversize_shared();
-  // A child that inherited cold private pages would be held back.
-  (void)mlockall(MCL_CURRENT | MCL_ONFAULT);
-  SYS(munlock(pages.at(0), pages.bytes()));
+
   spill(pages);
   for (int count = 0; count < kChildren; ++count) {
     join_child(in_child([&] {

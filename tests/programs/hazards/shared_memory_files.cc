@@ -1,5 +1,5 @@
-// A privileged process can open the file behind an anonymous shared mapping, in which a cold page
-// is a hole.
+// A privileged process can open the file behind an anonymous shared mapping, and finds cold pages
+// there.
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -25,18 +25,10 @@ void check_file(int file, const Pages& pages) {
   }
 }
 
-void press_until_some_are_out(const Pages& pages) {
-  constexpr int kMostRounds = 20;
-  for (int round = 0; round < kMostRounds && pages.pages_out() == 0; ++round) {
-    press_on_memory();
-  }
-  expect_were_out(pages.pages_out(), 1);
-}
-
 HAZARD(cold_shared_pages_are_in_their_file_for_as_long_as_it_is_open) {
   Pages pages = Pages::map(limit_pages() / 4, kAnonymousShared);
   pages.write_all();
-  press_until_some_are_out(pages);
+  push_out(pages);
   const int file = SYS(open_file_of(pages));
   check_file(file, pages);
   Pages second = pages;
@@ -45,75 +37,64 @@ HAZARD(cold_shared_pages_are_in_their_file_for_as_long_as_it_is_open) {
   press_on_memory();
   second.check_all();
   SYS(munmap(second.at(0), second.bytes()));
-  press_until_some_are_out(pages);
+  push_out(pages);
   pages.check_all();
 }
 
-HAZARD(cold_shared_pages_are_none_of_those_whose_file_was_open_from_the_start) {
+HAZARD(cold_shared_pages_are_in_a_file_that_was_open_from_the_start) {
   Pages pages = Pages::map(limit_pages() / 4, kAnonymousShared);
   const int file = SYS(open_file_of(pages));
   pages.write_all();
-  press_on_memory();
+  push_out(pages);
   check_file(file, pages);
 }
 
-HAZARD(cold_shared_pages_that_cannot_all_come_back_keep_their_file_shut) {
+HAZARD(cold_shared_pages_are_in_their_file_though_they_cannot_all_come_back) {
   const Pages pages = spilled_shared();
-  if (const int file = open_file_of(pages); file >= 0) {
-    check_file(file, pages);
-  } else {
-    EXPECT(errno == EPERM, "open: {}", std::strerror(errno));
-  }
+  check_file(SYS(open_file_of(pages)), pages);
   pages.check_all();
 }
 
 HAZARD(cold_shared_pages_that_nobody_maps_are_no_zeros_in_their_file) {
   Pages pages = Pages::map(limit_pages() / 4, kAnonymousShared);
   pages.write_all();
-  press_until_some_are_out(pages);
+  push_out(pages);
   const int handle = SYS(open_file_of(pages, O_PATH));
   SYS(munmap(pages.at(0), pages.bytes()));
   press_on_memory();
-  sleep(1);
-  if (const int file = open(fmt::format("/proc/self/fd/{}", handle).c_str(), O_RDONLY); file >= 0) {
-    check_file(file, pages);
-  } else {
-    EXPECT(errno == EPERM && std::getenv("MUST_OPEN") == nullptr, "open: {}", std::strerror(errno));
-  }
+  check_file(SYS(open(fmt::format("/proc/self/fd/{}", handle).c_str(), O_RDONLY)), pages);
 }
 
 HAZARD(cold_shared_pages_that_nobody_maps_are_gone_once_their_file_is_emptied) {
   Pages pages = Pages::map(limit_pages() / 4, kAnonymousShared);
   pages.write_all();
-  press_until_some_are_out(pages);
+  push_out(pages);
   const std::string path = fmt::format("/proc/self/fd/{}", SYS(open_file_of(pages, O_PATH)));
   SYS(munmap(pages.at(0), pages.bytes()));
   press_on_memory();
-  sleep(1);
   SYS(truncate(path.c_str(), 0));
   SYS(truncate(path.c_str(), static_cast<off_t>(pages.bytes())));
-  const int file = open(path.c_str(), O_RDONLY);
-  EXPECT(file < 0 ? errno == EPERM : lseek(file, 0, SEEK_DATA) < 0, "old pages have come back");
+  const int file = SYS(open(path.c_str(), O_RDONLY));
+  EXPECT(lseek(file, 0, SEEK_DATA) < 0, "old pages have come back");
 }
 
 HAZARD(cold_shared_pages_get_neighbours_when_their_file_is_enlarged) {
   constexpr size_t kAdded = 700;
   Pages pages = Pages::map(limit_pages() / 4 + 3, kAnonymousShared);
   pages.write_all();
-  press_until_some_are_out(pages);
+  push_out(pages);
   const size_t grown = pages.bytes() + kAdded * kPage;
   const int file = SYS(open_file_of(pages, O_RDWR));
   SYS(ftruncate(file, static_cast<off_t>(grown)));
   SYS(close(file));
   pages.now_at(SYS(mremap(pages.at(0), pages.bytes(), grown, MREMAP_MAYMOVE)), pages.count());
-  press_until_some_are_out(pages);
+  push_out(pages);
   Pages all = pages;
   all.now_at(pages.at(0), pages.count() + kAdded);
   for (size_t page = pages.count(); page < all.count(); ++page) {
     all.check(page);
     all.write(page);
   }
-  // The added pages begin in the same region as the last of the others, which are to leave.
   for (int round = 0; round < 3; ++round) {
     pages.check_all();
     press_on_memory();

@@ -1,4 +1,4 @@
-// Linux 6.12 reports a move that shrinks with its old length.
+// A move that shrinks a mapping leaves the cold pages beside its destination alone.
 
 #include <unistd.h>
 
@@ -7,7 +7,6 @@
 namespace programs {
 namespace {
 
-// Nothing that a pager has registered is in the tail, so no event tells of its unmapping.
 void shrink_beside_cold_pages() {
   constexpr size_t kKept = 16;
   constexpr size_t kWhole = 64;

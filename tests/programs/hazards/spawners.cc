@@ -13,7 +13,7 @@
 namespace programs {
 namespace {
 
-// Each spends nearly all its time waiting for a child of vfork, and cannot be stopped meanwhile.
+// Each spends nearly all its time waiting for a child of vfork.
 void fill_beside_spawners(int flags) {
   constexpr size_t kSpawners = 12;
   std::vector<pid_t> spawners;
@@ -43,28 +43,6 @@ HAZARD(memory_fills_beside_processes_that_spawn) {
 
 HAZARD(cold_shared_pages_leave_beside_processes_that_spawn) {
   fill_beside_spawners(kAnonymousShared);
-}
-
-// The child maps the memory, and for longer than it takes to be given up on, cannot be stopped to
-// have that registered.
-HAZARD(cold_shared_pages_leave_once_a_long_vfork_has_ended) {
-  Pages pages = Pages::map(oversize_pages(), kAnonymousShared);
-  const Pipe waiting;
-  const pid_t child = in_child([&] {
-    const Pages own = spilled();  // So that the pager has attached to it.
-    SYS(munmap(own.at(0), own.bytes()));
-    const Pages stack = Pages::map(16);
-    const auto dawdle = [](void* pipe) {
-      static_cast<const Pipe*>(pipe)->post();
-      return usleep(9'000'000);
-    };
-    join_child(SYS(clone(dawdle, stack.at(stack.count()), CLONE_VM | CLONE_VFORK | SIGCHLD,
-                         const_cast<Pipe*>(&waiting))));
-  });
-  waiting.await();
-  spill(pages);
-  pages.check_all();
-  join_child(child);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <chrono>
 #include <random>
 #include <thread>
+#include <utility>
 
 #include "hazards/hazard.h"
 
@@ -55,7 +56,6 @@ HAZARD(a_pipe_sees_writes_after_vmsplice) {
   splice_after_reading(spilled());
 }
 
-// A pager that attaches to a running process has yet to give it the filter.
 void splice_before_growing(int flags) {
   Pages pages = Pages::map(kSplicedPages, flags);
   pages.write_all();
@@ -73,12 +73,10 @@ HAZARD(a_pipe_sees_writes_to_shared_pages_that_it_took_before_paging_began) {
   splice_before_growing(kAnonymousShared);
 }
 
-// They have only been read since they came back, so write protection vouches for them.
 HAZARD(cold_shared_pages_stay_in_a_pipe_that_took_them_unwritten) {
   splice_after_reading(spilled_shared());
 }
 
-// Some calls come when the pager has just found that nothing refers to their page.
 HAZARD(cold_shared_pages_stay_in_a_pipe_that_takes_them_as_they_leave) {
   using namespace std::chrono_literals;
   constexpr int kRounds = 200;
@@ -110,7 +108,7 @@ HAZARD(a_locked_pipe_holds_up_no_vmsplice_into_another) {
   std::this_thread::sleep_for(200ms);
   SYS(vmsplice(other.writing_end(), &tag, 1, 0));
   SYS(write(sockets[1], "x", 1));
-  spilled().check_all();  // Only now, since a stop of the process would release the lock.
+  spilled().check_all();
 }
 
 HAZARD(cold_shared_pages_stay_in_a_pipe_that_grew_while_the_call_waited) {
@@ -139,6 +137,32 @@ HAZARD(cold_shared_pages_stay_in_a_pipe_that_grew_while_the_call_waited) {
     EXPECT(std::memcmp(filling.data(), pages.at(page), kPage) == 0,
            "the pipe has missed a write to page {}", page);
   }
+}
+
+// A pipe holds pages by plain references, as NFS holds the buffer of a direct read. The kernel and
+// the program must still mean the same page after it has been moved, and its neighbours have been
+// paged.
+HAZARD(pages_in_a_pipe_follow_moves_and_outlast_forks) {
+  constexpr int kFlags = MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP;
+  Pages pages = spilled();
+  // The child does without them, or the next write would copy them away from the pipe.
+  SYS(madvise(pages.at(0), pages.bytes(), MADV_DONTFORK));
+  pages.write_all();
+  char* other = Pages::map(pages.count()).at(0);
+  expect_pipe_sees_writes(pages, 0, [&] {
+    for (size_t page = 0; page < 2 * pages.count(); ++page) {
+      pages.write(page % pages.count());
+      if (page % kPagesPerMiB == 0) {
+        void* const place = std::exchange(other, pages.at(0));
+        pages.now_at(SYS(mremap(other, pages.bytes(), pages.bytes(), kFlags, place)),
+                     pages.count());
+      } else if (page % (4 * kPagesPerMiB) == kPagesPerMiB / 2) {
+        join_child(in_child([] {}));
+      }
+    }
+    expect_overflow_out(pages.pages_out());
+  });
+  pages.check_all();
 }
 
 }  // namespace

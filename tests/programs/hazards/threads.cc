@@ -15,7 +15,6 @@
 #include <thread>
 
 #include "hazards/hazard.h"
-#include "hazards/stops.h"
 
 namespace programs {
 namespace {
@@ -143,7 +142,6 @@ HAZARD(signal_frames_on_cold_pages) {
   EXPECT(signals_handled == stacks.count() / kStackPages, "signals were lost");
 }
 
-// A helper must not take the program's signals, run its handlers, or die of them.
 HAZARD(signals_reach_only_the_program) {
   static constexpr size_t kSignals = 100;
   join_child(in_child([] {
@@ -199,7 +197,7 @@ void write_to_a_slow_reader(const std::function<void()>& after_each_page) {
     EXPECT(done == sent.bytes(), "{} stopped after {} bytes", name, done);
   };
   const Pages pages = spilled();
-  const std::jthread mover = provoke_stops(pages);
+  const std::jthread paging = keep_paging(pages);
   expect_whole("write", [&] { return write(ends[0], sent.at(0), sent.bytes()); });
   expect_whole("writev", [&] { return writev(ends[0], halves.data(), halves.size()); });
   expect_whole("sendmsg", [&] { return sendmsg(ends[0], &message, 0); });
@@ -209,14 +207,11 @@ HAZARD(blocking_writes_are_whole) {
   write_to_a_slow_reader([] {});
 }
 
-// A signal that is ignored does interrupt a thread that is being traced.
 HAZARD(ignored_signals_do_not_shorten_writes) {
   write_to_a_slow_reader([] { SYS(kill(getpid(), SIGWINCH)); });
 }
 
-// One stop can follow another so closely that the kernel has rewound the call, but not yet made it
-// again. The call's number then lies where a count of bytes would.
-HAZARD(calls_stopped_twice_over_are_whole) {
+HAZARD(many_waiting_receives_are_whole) {
   constexpr size_t kReaders = 32;
   Pages sent = Pages::map(1);
   sent.write_all();
@@ -234,7 +229,7 @@ HAZARD(calls_stopped_twice_over_are_whole) {
   }
   const Pages pages = spilled();
   {
-    const std::jthread mover = provoke_stops(pages, 0);
+    const std::jthread paging = keep_paging(pages, 0);
     std::this_thread::sleep_for(std::chrono::seconds(1));
   }
   for (const auto& ends : sockets) {
@@ -244,7 +239,7 @@ HAZARD(calls_stopped_twice_over_are_whole) {
 
 HAZARD(faults_are_served_while_another_thread_never_stops_remapping) {
   constexpr size_t kStride = 37;
-  constexpr size_t kBystanders = 32;  // So that letting go of the process takes a while.
+  constexpr size_t kBystanders = 32;
   const Pipe done;
   std::vector<std::jthread> bystanders;
   while (bystanders.size() < kBystanders) {
@@ -252,7 +247,7 @@ HAZARD(faults_are_served_while_another_thread_never_stops_remapping) {
   }
   const Pages moving = spilled();
   const Pages steady = spilled();
-  const std::jthread mover = provoke_stops(moving, 0);
+  const std::jthread paging = keep_paging(moving, 0);
   for (size_t i = 0; i < steady.count(); i += kStride) {
     steady.check(i);
   }
@@ -280,7 +275,7 @@ HAZARD(exit_word_is_cleared) {
   syscall(SYS_exit, 0);
 }
 
-// The kernel marks them when their owner exits, and does not wait for a pager to do so.
+// The kernel marks them when their owner exits, and so must get their pages back.
 HAZARD(robust_mutexes_outlive_their_owner) {
   constexpr size_t kMutexes = 64;
   const Pages pages = spilled();
@@ -307,7 +302,7 @@ HAZARD(timed_waits_end) {
   using namespace std::chrono_literals;
   constexpr auto kTimeout = 300ms;
   const Pages pages = spilled();
-  const std::jthread mover = provoke_stops(pages);
+  const std::jthread paging = keep_paging(pages);
   const auto expect_timeout = [&](const char* name, const std::function<bool()>& wait) {
     const auto start = std::chrono::steady_clock::now();
     EXPECT(wait(), "{} did not time out: errno {}", name, errno);

@@ -1,4 +1,4 @@
-// Unmappings that the kernel reports and then undoes, and real ones that leave the same layout.
+// Unmappings that the kernel begins and then undoes, and real ones that leave the same layout.
 
 #include <fcntl.h>
 #include <malloc.h>
@@ -32,7 +32,7 @@ bool fail_to_map_over(void* start, size_t bytes) {
   return msync(start, bytes, MS_ASYNC) == 0;
 }
 
-// Keeps the pager registering new mappings while `step` runs again and again, until it is false.
+// Makes new mappings while `step` runs again and again, until it is false.
 void while_neighbours_appear(const Pages& pages, const std::function<bool()>& step) {
   constexpr int kNeighbours = 20;
   constexpr int kStepsForEach = 30;
@@ -132,7 +132,6 @@ HAZARD(fail_to_map_beside_new_mappings) {
   }
 }
 
-// The pager may register the successor before it hears that the old mapping has gone.
 HAZARD(map_over_cold_pages_beside_new_mappings) {
   Pages pages = spilled_apart();
   size_t next = 0;
@@ -150,7 +149,6 @@ HAZARD(map_over_cold_pages_beside_new_mappings) {
   pages.check_all();
 }
 
-// Some kernels report the move with the length that it had, which reaches over the neighbour.
 HAZARD(shrink_while_moving_next_to_cold_pages) {
   constexpr size_t kQuarter = kColdPages / 4;
   const Pages all = wholly_cold(Pages::map(kColdPages).at(0), kColdPages);
@@ -164,7 +162,6 @@ HAZARD(shrink_while_moving_next_to_cold_pages) {
   moved.check_all();
 }
 
-// The pager cannot hold such a thread, so its moves follow one another as if they were a race.
 HAZARD(moves_under_a_debugger) {
   constexpr int kMoves = 4;
   Pages pages = spilled_apart();
@@ -186,13 +183,14 @@ void resize_block(Pages& block, size_t count) {
   }
 }
 
-// What an ordinary allocator does, all at once. No page may be called lost.
+// What an ordinary allocator does, all at once.
 HAZARD(threads_reallocate_trim_and_fork) {
   constexpr size_t kWorkers = 8;
   constexpr size_t kLargest = 200;
   constexpr int kStepsForEachFork = 50;
   mallopt(M_MMAP_THRESHOLD, kLargest / 8 * kPage);
-  in_threads(kWorkers, [](size_t) {
+  std::atomic<size_t> out = 0;
+  in_threads(kWorkers, [&](size_t) {
     std::minstd_rand random(fresh_tag());
     std::vector<Pages> blocks(2 * oversize_pages() / kLargest / kWorkers, Pages(nullptr, 0));
     for (Pages& block : blocks) {
@@ -209,7 +207,13 @@ HAZARD(threads_reallocate_trim_and_fork) {
         join_child(in_child([&] { block.check_all(); }));
       }
     }
+    for (const Pages& block : blocks) {
+      out += absent_pages(block.at(0) - reinterpret_cast<uintptr_t>(block.at(0)) % kPage,
+                          block.count());
+      block.check_all();
+    }
   });
+  expect_were_out(out, 1);
 }
 
 // Afterwards the layout is just as if the unmapping had failed.

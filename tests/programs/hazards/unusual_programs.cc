@@ -77,23 +77,6 @@ HAZARD(system_calls_are_dispatched_to_the_program) {
   pages.check_all();
 }
 
-// ThreadSanitizer and MemorySanitizer end a program that has a stray mapping as it starts.
-HAZARD(the_helper_lies_where_sanitizers_allow) {
-  spilled();
-  std::ifstream maps("/proc/self/maps");
-  for (std::string line; std::getline(maps, line);) {
-    const uint64_t start = std::stoull(line, nullptr, 16);
-    const bool is_nameless_code = line.ends_with("r-xp 00000000 00:00 0 ");
-    EXPECT(!is_nameless_code || (start >= 0x5660'0000'0000 && start < 0x5680'0000'0000),
-           "this is in their way, or comes before the executable: {}", line);
-    if (is_nameless_code) {
-      const Pipe pipe;
-      EXPECT(write(pipe.writing_end(), reinterpret_cast<void*>(start - kPage), 1) < 0,
-             "it grows when it is read below");
-    }
-  }
-}
-
 // Valgrind does so.
 HAZARD(the_vdso_is_unmapped) {
   join_child(in_child([] {
@@ -106,15 +89,15 @@ HAZARD(the_vdso_is_unmapped) {
     const size_t bytes = std::strtoull(end + 1, nullptr, 16) - start;
     Pages pages = Pages::map(oversize_pages());
     if (munmap(reinterpret_cast<void*>(start), bytes) == 0) {  // Some kernels have it sealed.
-      pages.write_all();
+      spill(pages);
       pages.check_all();
     }
   }));
   spilled();
 }
 
-// A thread without a record of the C library's is asked for its exit word, and its rseq area can be
-// cold. Here that cannot come back until pages have left, as when there is no room.
+// The kernel writes to a thread's rseq area as that resumes. Here the area is kept from it while
+// pages leave.
 HAZARD(a_bare_threads_rseq_area_waits_for_eviction) {
   constexpr uint32_t kRseqBytes = 32;
   const Pages first = spilled();
@@ -144,6 +127,7 @@ HAZARD(a_bare_threads_rseq_area_waits_for_eviction) {
       usleep(3000);  // So that the throttle does not wake the thread first.
     }
   }
+  expect_overflow_out(pages.pages_out());
   SYS(close(gate));
   done.post();
   pages.check_all();
@@ -169,6 +153,11 @@ void use_up(int resource) {
   SYS(getrlimit(resource, &after));
   SYS(setrlimit(resource, &before));
   EXPECT(after.rlim_cur == limit.rlim_cur, "the limit has become {}", after.rlim_cur);
+  size_t out = 0;
+  for (const Pages& part : parts) {
+    out += part.pages_out();
+  }
+  expect_overflow_out(out);
   for (const Pages& part : parts) {
     part.check_all();
   }
@@ -207,6 +196,37 @@ HAZARD(children_are_to_join_a_pid_namespace) {
   const pid_t first = in_child([] { sleep(60); });
   fill_and_fork(false);
   SYS(kill(first, SIGKILL));
+}
+
+void page_under_a_limit_of(int resource, rlim_t most) {
+  constexpr uid_t kSomebody = 54321;
+  const rlimit limit{most, most};
+  SYS(setrlimit(resource, &limit));
+  SYS(setuid(kSomebody));
+  spilled().check_all();
+}
+
+HAZARD(no_descriptor_may_be_opened) {
+  page_under_a_limit_of(RLIMIT_NOFILE, 0);
+}
+
+HAZARD(no_thread_may_be_started) {
+  page_under_a_limit_of(RLIMIT_NPROC, 0);
+}
+
+HAZARD(all_new_memory_is_locked) {
+  Pages pages = Pages::map(oversize_pages());
+  SYS(mlockall(MCL_FUTURE));
+  spill(pages);
+  pages.check_all();
+}
+
+// It may then only read, write and exit.
+HAZARD(seccomp_is_strict) {
+  const Pages pages = spilled();
+  SYS(prctl(PR_SET_SECCOMP, SECCOMP_MODE_STRICT));
+  pages.check_all();
+  syscall(SYS_exit, 0);
 }
 
 }  // namespace

@@ -75,18 +75,16 @@ void filter_calls(std::initializer_list<uint32_t> calls, uint32_t verdict) {
   install_filter(code);
 }
 
-constexpr long kPassword = 0x5911'3a7d;
-
 int own_userfaultfd(uint64_t features) {
-  const auto own = static_cast<int>(SYS(syscall(SYS_userfaultfd, O_NONBLOCK, 0, 0, kPassword)));
+  const auto own = static_cast<int>(SYS(syscall(SYS_userfaultfd, O_NONBLOCK)));
   uffdio_api api{.api = UFFD_API, .features = features};
-  SYS(syscall(SYS_ioctl, own, UFFDIO_API, &api, kPassword));
+  SYS(syscall(SYS_ioctl, own, UFFDIO_API, &api));
   return own;
 }
 
 void register_page(int userfaultfd, uintptr_t page) {
   uffdio_register wish{.range = {page, kPage}, .mode = UFFDIO_REGISTER_MODE_MISSING};
-  SYS(syscall(SYS_ioctl, userfaultfd, UFFDIO_REGISTER, &wish, kPassword));
+  SYS(syscall(SYS_ioctl, userfaultfd, UFFDIO_REGISTER, &wish));
 }
 
 int futex_wait(const void* word, uint32_t expected, const timespec* timeout) {

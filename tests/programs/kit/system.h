@@ -13,7 +13,7 @@
 
 namespace programs {
 
-// Flags for clone(). A pager refuses CLONE_VM alone, but allows this, which leak checkers use.
+// Flags for clone(), as leak checkers use them.
 constexpr int kShareMemory = CLONE_VM | CLONE_UNTRACED;
 
 // Forks a child that runs `body` and exits with status 0.
@@ -33,8 +33,7 @@ void install_filter(std::span<sock_filter> code);
 // The same, with a filter that gives `verdict` for those system calls and allows all others.
 void filter_calls(std::initializer_list<uint32_t> calls, uint32_t verdict);
 
-// These get past a pager's ban, if it has SPILLWAY_DEBUG_OPEN_USERFAULTFD in its environment. They
-// are for setting the scene.
+// A userfaultfd lets a program hold one of its own faults or forks up, to set a scene.
 int own_userfaultfd(uint64_t features);
 void register_page(int userfaultfd, uintptr_t page);
 

@@ -11,7 +11,7 @@
 namespace programs {
 
 // Takes random steps in one arena, and checks what it reads against the model. The steps follow
-// from the seed alone; how they interleave with other threads and the pager does not.
+// from the seed alone; how they interleave with other threads and with paging does not.
 class Walker {
  public:
   // At most one walker of a process may own the heap's break.

@@ -1,4 +1,4 @@
-// Things that a program does between one step of its pager's and the next.
+// Things that one thread does while another pages.
 
 #include <fcntl.h>
 #include <sched.h>
@@ -12,7 +12,6 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <filesystem>
 #include <fstream>
 #include <random>
 #include <thread>
@@ -22,7 +21,7 @@
 namespace programs {
 namespace {
 
-// As a conservative collector does. The pager's own mappings are among them.
+// As a conservative collector does.
 HAZARD(own_mappings_are_read_during_evictions) {
   Pages pages = spilled();
   std::atomic<bool> done = false;
@@ -55,7 +54,6 @@ HAZARD(own_mappings_are_read_during_evictions) {
   pages.check_all();
 }
 
-// The pager registers the new memory, and with it any mapping that comes into a hole beside that.
 HAZARD(sparse_memfd_is_mapped_beside_new_memory) {
   constexpr size_t kPages = 256;
   constexpr size_t kPeriod = 16;
@@ -128,34 +126,6 @@ HAZARD(sharer_changes_protection_during_evictions) {
   }
   done = true;
   join_child(sharer);
-}
-
-pid_t id_of_helper() {
-  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
-    std::string name;
-    std::ifstream(thread.path() / "comm") >> name;
-    if (name == "spillway-helper") {
-      return std::stoi(thread.path().filename());
-    }
-  }
-  return 0;
-}
-
-// The pager once took its own thread for the last, and sent it away amid evictions.
-HAZARD(first_thread_hands_over) {
-  for (int round = 0; round < 5; ++round) {
-    join_child(in_child([] {
-      static Pages pages = spilled();
-      static const pid_t helper = id_of_helper();
-      std::thread([] {
-        usleep(50'000);
-        pages.check_all();
-        EXPECT(id_of_helper() == helper, "the process has lost its helper");
-        _exit(0);
-      }).detach();
-      syscall(SYS_exit, 0);
-    }));
-  }
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// See test_cold_count.py.
+// The kernel writes the count of a call to a page that has left while the call waited.
 
 #include <poll.h>
 #include <sched.h>
@@ -14,8 +14,7 @@
 namespace programs {
 namespace {
 
-// With `without_helper`, it is the first thread that sends, and the other has the helper dismissed.
-void let_header_go_cold(bool without_helper) {
+HAZARD(header_of_sendmmsg_goes_cold_while_it_waits) {
   constexpr size_t kLength = 512 << 10;
   std::array<int, 2> ends{};
   SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()));
@@ -34,14 +33,7 @@ void let_header_go_cold(bool without_helper) {
     for (int round = 0; round < 3 || (round < 20 && !pages.is_out(page)); ++round) {
       SYS(munmap(spilled().at(0), pages.bytes()));
     }
-    if (without_helper) {
-      unshare(CLONE_NEWUSER);  // It fails, since there are two threads.
-    }
-    const char* const turn = std::getenv("TURN");
-    SYS(unlink(turn));
-    while (access(turn, F_OK) < 0) {
-      usleep(10'000);
-    }
+    expect_were_out(pages.is_out(page) ? 1 : 0, 1);
     size_t arrived = 0;
     std::array<char, kPage> some{};
     while (const size_t got = SYS(read(ends[1], some.data(), some.size()))) {
@@ -49,16 +41,8 @@ void let_header_go_cold(bool without_helper) {
     }
     EXPECT(arrived == message->msg_len, "{} arrived, of {} sent", arrived, message->msg_len);
   };
-  const std::jthread other([&] { without_helper ? receive() : send(); });
-  without_helper ? send() : receive();
-}
-
-HAZARD(header_of_sendmmsg_goes_cold_while_it_waits) {
-  let_header_go_cold(false);
-}
-
-HAZARD(header_of_sendmmsg_goes_cold_and_the_helper_steps_aside) {
-  let_header_go_cold(true);
+  const std::jthread sender(send);
+  receive();
 }
 
 }  // namespace

@@ -1,17 +1,14 @@
-// Words that the kernel writes to without waiting for a pager. See test_cold_words.py.
+// More words that the kernel itself writes to, in pages that are out.
 
 #include <fcntl.h>
 #include <linux/futex.h>
-#include <malloc.h>
 #include <sched.h>
 #include <signal.h>
-#include <sys/rseq.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <list>
 #include <thread>
 #include <vector>
 
@@ -57,7 +54,7 @@ HAZARD(thread_of_glibc_names_another_exit_word) {
   EXPECT(*word == 0, "the word was not cleared");
 }
 
-HAZARD(first_sharer_exits_at_once) {
+HAZARD(sharer_exits_at_once) {
   uint32_t* const word = word_that_is_out(spilled());
   const Pages stack = Pages::map(kOwnStackPages);
   const auto end = [](void*) { return 0; };
@@ -67,7 +64,6 @@ HAZARD(first_sharer_exits_at_once) {
   EXPECT(*word == 0, "the word was not cleared");
 }
 
-// No private page of this process need leave, since it has hardly any.
 HAZARD(sharer_has_its_exit_word_in_shared_memory) {
   Pages pages = spilled_shared();
   const Pages stack = Pages::map(kOwnStackPages);
@@ -94,84 +90,6 @@ HAZARD(sharer_has_its_exit_word_in_shared_memory) {
   EXPECT(*word == 0, "the word was not cleared");
 }
 
-// The pager stalls around its next move once the trigger is there: see slow_moving.cc. `scene` is
-// given resident places all over the memory, of which some are about to leave.
-void before_a_move(size_t pages_each, const std::function<void(const std::vector<char*>&)>& scene) {
-  // A fault would wait for the end of the stall, so the heap gets room to spare.
-  mallopt(M_TOP_PAD, kPagesPerMiB * kPage);
-  const std::vector<std::string> filling(4, std::string(16 * kPage, 'x'));
-  SYS(mlockall(MCL_CURRENT));
-  const Pages pages = spilled();
-  const char* const trigger = getenv("STALL_TRIGGER");
-  SYS(close(SYS(creat(trigger, 0600))));
-  const std::jthread grower([] { Pages::map(limit_pages() / 4).write_all(); });
-  for (int waits = 0; waits < 5000 && access(trigger, F_OK) == 0; ++waits) {
-    usleep(1000);
-  }
-  std::vector<char*> places;
-  const size_t stride = pages_each == 1 ? kPagesPerMiB / 4 : kPagesPerMiB;
-  for (size_t page = 0; page + pages_each <= pages.count(); page += stride) {
-    if (absent_pages(pages.at(page), pages_each) == 0) {
-      places.push_back(pages.at(page));
-    }
-  }
-  scene(places);
-}
-
-constexpr timespec kUntilJustAfterTheMove{.tv_nsec = 450'000'000};
-
-// It touches no memory between its sleep and its exit, as if it had lost its processor there.
-void* exit_just_after_the_move(void*) {
-  syscall(SYS_rseq, static_cast<char*>(__builtin_thread_pointer()) + __rseq_offset, sizeof(rseq),
-          RSEQ_FLAG_UNREGISTER, RSEQ_SIG);
-  const timespec moment = kUntilJustAfterTheMove;
-  asm volatile("syscall; mov %3, %%eax; syscall" ::"a"(SYS_nanosleep), "D"(&moment), "S"(0),
-               "i"(SYS_exit)
-               : "memory");
-  return nullptr;
-}
-
-HAZARD(first_threads_on_stacks_in_the_heap_live_within_one_move) {
-  before_a_move(kOwnStackPages, [](const std::vector<char*>& places) {
-    std::vector<pthread_t> threads;
-    for (char* const place : places) {
-      pthread_attr_t stack;
-      pthread_attr_init(&stack);
-      pthread_attr_setstack(&stack, place, kOwnStackPages * kPage);
-      EXPECT(
-          pthread_create(&threads.emplace_back(), &stack, exit_just_after_the_move, nullptr) == 0,
-          "no thread");
-    }
-    for (const pthread_t thread : threads) {
-      const timespec deadline{.tv_sec = time(nullptr) + 4};
-      EXPECT(pthread_timedjoin_np(thread, nullptr, &deadline) == 0, "the word was not cleared");
-    }
-  });
-}
-
-HAZARD(first_robust_mutexes_are_locked_and_left_within_one_move) {
-  const Pipe told;
-  std::vector<pthread_mutex_t*> mutexes;
-  std::jthread owner([&] {
-    told.await();
-    std::ranges::for_each(mutexes, pthread_mutex_lock);
-    exit_just_after_the_move(nullptr);
-  });
-  before_a_move(1, [&](const std::vector<char*>& places) {
-    pthread_mutexattr_t robust;
-    pthread_mutexattr_init(&robust);
-    pthread_mutexattr_setrobust(&robust, PTHREAD_MUTEX_ROBUST);
-    for (char* const place : places) {
-      pthread_mutex_init(mutexes.emplace_back(reinterpret_cast<pthread_mutex_t*>(place)), &robust);
-    }
-    told.post();
-    owner.join();
-    for (pthread_mutex_t* const mutex : mutexes) {
-      EXPECT(pthread_mutex_trylock(mutex) == EOWNERDEAD, "the mutex was not marked");
-    }
-  });
-}
-
 // The calling thread owns the word, and another waits for it until this is destroyed.
 class AwaitedWord {
  public:
@@ -193,17 +111,6 @@ class AwaitedWord {
   std::jthread waiter_{[this] { call(FUTEX_LOCK_PI_PRIVATE); }};
 };
 
-HAZARD(first_waits_for_priority_inheriting_mutexes_begin_again_within_one_move) {
-  signal(SIGUSR1, [](int) {});
-  before_a_move(1, [](const std::vector<char*>& places) {
-    std::list<AwaitedWord> words(places.begin(), places.end());
-    nanosleep(&kUntilJustAfterTheMove, nullptr);
-    std::ranges::for_each(words, &AwaitedWord::interrupt);
-    sleep(1);
-  });
-}
-
-// The pager has seen one wait. The second begins while no page leaves, so that it sees none of it.
 HAZARD(deep_handler_interrupts_a_wait_for_a_priority_inheriting_mutex) {
   static const Pipe resumed;
   signal(SIGUSR1, [](int) {

@@ -1,4 +1,4 @@
-// The kernel lets a SCHED_DEADLINE thread make no other.
+// A SCHED_DEADLINE thread waits for pages, and keeps its reservation.
 
 #include <linux/sched.h>
 #include <sys/syscall.h>

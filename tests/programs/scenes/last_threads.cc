@@ -1,4 +1,4 @@
-// Processes whose last thread is killed alone, while the pager's own lives on.
+// Processes that end thread by thread have the status that they would have with enough memory.
 
 #include <linux/seccomp.h>
 #include <sched.h>
@@ -46,7 +46,6 @@ HAZARD(only_thread_makes_a_bare_exit_after_an_exec) {
   syscall(SYS_exit, 0);
 }
 
-// The pager's thread inherits this one.
 HAZARD(only_thread_is_killed_by_a_filter_that_it_had_before_it_was_paged) {
   filter_calls({SYS_getppid, SYS_pause}, SECCOMP_RET_KILL_THREAD);
   alarm(60);
@@ -71,7 +70,6 @@ HAZARD(last_thread_is_killed_by_its_filter_after_the_first_has_left) {
   });
 }
 
-// No look at the process is likely to see that thread.
 HAZARD(brief_last_thread_is_killed_by_its_filter) {
   expect_sigsys_to_end([] {
     std::thread([first = pthread_self()] {
@@ -94,37 +92,6 @@ HAZARD(processes_end_as_a_whole_after_their_first_threads) {
       syscall(SYS_exit, 5);
     }));
   }
-}
-
-// From the line of input on, it needs nothing of its pager.
-HAZARD(many_threads_exit_before_the_last) {
-  const Pages pages = spilled();
-  SYS(munmap(pages.at(0), pages.bytes()));
-  pthread_attr_t small{};
-  pthread_attr_init(&small);
-  pthread_attr_setstacksize(&small, 16 * kPage);
-  const auto start = [&](void* (*body)(void*)) {
-    pthread_t thread{};
-    EXPECT(pthread_create(&thread, &small, body, nullptr) == 0, "no thread");
-    return thread;
-  };
-  const auto come_and_go = [&] { pthread_join(start([](void* none) { return none; }), nullptr); };
-  come_and_go();
-  SYS(mlockall(MCL_CURRENT));
-  SYS(dprintf(STDOUT_FILENO, "%d\n", getpid()));
-  char line = 0;
-  SYS(read(STDIN_FILENO, &line, 1));
-  for (int count = 0; count < 12'000; ++count) {
-    come_and_go();
-  }
-  static const pthread_t first = pthread_self();
-  start([](void* none) {
-    pthread_join(first, nullptr);
-    usleep(100'000);
-    syscall(SYS_exit, 7);
-    return none;
-  });
-  syscall(SYS_exit, 5);
 }
 
 // The others end with other numbers, the first among them.

@@ -1,4 +1,4 @@
-// mlockall() reaches every mapping of a process, the pager's own among them.
+// mlockall() comes while pages are leaving.
 
 #include <fcntl.h>
 #include <poll.h>
@@ -33,7 +33,6 @@ HAZARD(all_is_locked_during_evictions) {
     while (pages.pages_out() < pages.count() / 2 && Clock::now() < until) {
       usleep(1000);
     }
-    // So that regions which are partly out are being evicted from.
     for (size_t visit = 0; visit < pages.count() / 16; ++visit) {
       pages.check(random() % pages.count());
     }
@@ -66,7 +65,7 @@ HAZARD(all_is_locked_as_the_first_pages_leave) {
     return std::strtol(std::strchr(text.data(), ' '), nullptr, 10);
   };
   for (const auto until = Clock::now() + std::chrono::seconds(6); Clock::now() < until;) {
-    // Pages in a staging area still count, so this is just after the kernel has dropped some.
+    // Until just after some pages have left.
     for (long most = 0, now = 0; now > most - 16 && Clock::now() < until; usleep(100)) {
       now = resident();
       most = std::max(most, now);

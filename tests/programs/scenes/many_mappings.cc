@@ -45,8 +45,8 @@ HAZARD(no_mapping_is_left) {
   code.check_all();
 }
 
-// A pipe holds a page of each region, so every eviction has one to move back.
-HAZARD(no_mapping_is_left_after_pages_were_moved_back) {
+// A pipe holds some pages, which so cannot leave.
+HAZARD(no_mapping_is_left_beside_pages_in_a_pipe) {
   constexpr size_t kPagesApart = 2 * kPagesPerMiB;
   Pages pages = spilled();
   std::array<int, 2> ends{};
@@ -59,27 +59,6 @@ HAZARD(no_mapping_is_left_after_pages_were_moved_back) {
   pages.write_all();
   use_mappings_but(0);
   pages.check_all();
-}
-
-// What is not locked is less than the pager's reserve.
-HAZARD(locked_memory_leaves_little_room) {
-  Pages locked = Pages::map(limit_pages() - 20 * kPagesPerMiB);
-  SYS(mlock(locked.at(0), locked.bytes()));
-  Pages pages = Pages::map(4 * kPagesPerMiB);
-  sleep(1);  // Until the pager has registered them.
-  pages.write_all();
-  pages.check_all();
-}
-
-// It says when it has them all, and then pages slowly until its input ends.
-HAZARD(many_mappings_stay_as_they_are) {
-  const Pages pages = spilled();
-  use_mappings_but(1000);
-  SYS(write(STDOUT_FILENO, "\n", 1));
-  size_t page = 0;
-  for (pollfd input{STDIN_FILENO, POLLIN}; poll(&input, 1, 1) == 0;) {
-    pages.check(page++ % pages.count());
-  }
 }
 
 void grow_in_steps(const std::function<void*(size_t bytes)>& grow) {
@@ -95,6 +74,7 @@ void grow_in_steps(const std::function<void*(size_t bytes)>& grow) {
   }
   const size_t after = count_mappings();
   EXPECT(after <= before + kTolerated, "it has gained {} mappings", after - before);
+  expect_were_out(blocks.front().pages_out() + blocks[blocks.size() / 3].pages_out(), 1);
   std::ranges::for_each(blocks, [](const Pages& block) { block.check_all(); });
 }
 

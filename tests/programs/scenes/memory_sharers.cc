@@ -18,29 +18,6 @@
 namespace programs {
 namespace {
 
-// The child has no helper yet, so its call is cut short at a page that the sharer waits for too.
-HAZARD(sharer_reads_along_with_a_long_call_of_a_new_child) {
-  Pages pages = spilled();
-  const int holes = scratch_file();
-  SYS(ftruncate(holes, static_cast<off_t>(pages.bytes())));
-  join_child(in_child([&] {
-    std::vector<char> stack(64 << 10);
-    const auto read_all = [](void* argument) {
-      const Pages& all = *static_cast<Pages*>(argument);
-      for (size_t page = 0; page < all.count(); ++page) {
-        (void)*reinterpret_cast<volatile char*>(all.at(page));
-      }
-      return 0;
-    };
-    const pid_t sharer =
-        SYS(clone(read_all, stack.data() + stack.size(), kShareMemory | SIGCHLD, &pages));
-    SYS(pread(holes, pages.at(0), pages.bytes(), 0));
-    int status = 0;
-    SYS(waitpid(sharer, &status, 0));
-    EXPECT(status == 0, "the sharer ended with status {}", status);
-  }));
-}
-
 // Sets a filter that allows all, for all threads, and then needs more memory.
 HAZARD(process_confines_its_threads_beside_a_sharer) {
   const Pages pages = spilled();
@@ -59,35 +36,6 @@ HAZARD(process_confines_its_threads_beside_a_sharer) {
   SYS(waitpid(sharer, nullptr, 0));
 }
 
-// Each call has the pager pause its evictions, just as it wants room.
-HAZARD(process_confines_its_threads_again_and_again_at_the_limit) {
-  Pages pages = spilled();
-  const Pages stack = Pages::map(16);
-  const auto wait_for_ever = [](void*) { return static_cast<int>(syscall(SYS_pause)); };
-  const pid_t sharer = SYS(clone(wait_for_ever, stack.at(15), kShareMemory | SIGCHLD, nullptr));
-  sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
-  const sock_fprog filter{1, &allow};
-  SYS(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
-  std::jthread writer([&](const std::stop_token& token) {
-    while (!token.stop_requested()) {
-      pages.write_all();
-    }
-  });
-  for (int round = 0; round < 40; ++round) {
-    usleep(150'000);
-    SYS(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter));
-  }
-  writer = {};
-  // All of it must be able to leave.
-  for (int round = 0; round < 20 && pages.pages_out() < pages.count() * 19 / 20; ++round) {
-    SYS(munmap(spilled().at(0), pages.bytes()));
-  }
-  expect_were_out(pages.pages_out(), pages.count() * 3 / 4);
-  pages.check_all();
-  SYS(kill(sharer, SIGKILL));
-  SYS(waitpid(sharer, nullptr, 0));
-}
-
 // Until its exec, a spawned child is a sharer, and waits there for the page with its argument.
 // `start` is given a string that is likely to be cold, and returns a child.
 void start_while_many_threads_discard(size_t starters, int seconds, pid_t (*start)(char*)) {
@@ -97,6 +45,7 @@ void start_while_many_threads_discard(size_t starters, int seconds, pid_t (*star
   for (size_t page = 0; page < words.count(); ++page) {
     *words.at(page) = 'x';
   }
+  expect_overflow_out(words.pages_out());
   std::atomic<size_t> next = 0;
   std::atomic<bool> done = false;
   const auto discard = [&](size_t page) {
@@ -127,7 +76,6 @@ HAZARD(commands_are_spawned_while_many_threads_discard) {
   });
 }
 
-// A signal does to its fault what a stop by the pager does, and is sure to come at the right time.
 int fault_in_a_call_as_a_signal_comes(void* word) {
   signal(SIGALRM, [](int) {});
   ualarm(200, 0);

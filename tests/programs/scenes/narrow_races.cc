@@ -1,4 +1,4 @@
-// Races that need a pager which stalls at the right moment. See test_narrow_races.py.
+// Changes of layout that come just as pages leave.
 
 #include <sched.h>
 #include <sys/syscall.h>
@@ -31,8 +31,7 @@ std::jthread keep_evicting() {
   });
 }
 
-// The pager registers new memory with the holes in it. If the host has no huge page to give, a
-// touch fails, but it never waits.
+// If the host has no huge page to give, a touch fails, but it never waits.
 HAZARD(huge_pages_are_mapped_into_a_hole_of_new_memory) {
   const std::jthread pressure = keep_evicting();
   const Pipe pipe;
@@ -83,8 +82,8 @@ HAZARD(unmapping_fails_on_a_seal_just_as_a_page_leaves) {
   }
 }
 
-// One thread moves cold pages away, and gets no processor to report that. Another lets the kernel
-// move its own to the place that they have left, and moves them on.
+// One thread moves cold pages away, and then gets no processor. Another lets the kernel move its
+// own to the place that they have left, and moves them on.
 HAZARD(move_that_keeps_its_source_lands_where_cold_pages_have_just_left) {
   constexpr size_t kPages = kPagesPerMiB;
   constexpr size_t kBytes = kPages * kPage;
@@ -123,18 +122,6 @@ HAZARD(move_that_keeps_its_source_lands_where_cold_pages_have_just_left) {
   quick.now_at(lonely_place(3), kPages);
   slow.check_all();
   quick.check_all();
-}
-
-HAZARD(locked_window_on_shared_memory_is_widened_promptly) {
-  const Pages pages = spilled_shared();
-  void* const window = SYS(mremap(pages.at(0), 0, kPage, MREMAP_MAYMOVE));
-  SYS(mlock(window, kPage));
-  press_on_memory();
-  void* const to = Pages::map(kPagesPerMiB).at(0);
-  alarm(5);
-  SYS(mremap(window, kPage, kPagesPerMiB * kPage, MREMAP_MAYMOVE | MREMAP_FIXED, to));
-  alarm(0);
-  pages.check_all();
 }
 
 }  // namespace

@@ -8,12 +8,10 @@
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
-#include <sys/user.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <fstream>
 #include <random>
 
@@ -34,12 +32,11 @@ void end_child(pid_t child) {
   SYS(waitpid(child, nullptr, 0));
 }
 
-// Without PROT_EXEC the pieces merge, and splitting them again takes memory of the kernel's.
 HAZARD(executable_pieces_beside_a_flood) {
   constexpr size_t kPiece = 8;
   Pages pages = Pages::map(oversize_pages());
   size_t made = 0;
-  pages.write_all();
+  spill(pages);
   for (size_t first = 0; first + kPiece <= pages.count(); first += kPiece) {
     made +=
         mprotect(pages.at(first + 1), (kPiece - 1) * kPage, kReadWrite | PROT_EXEC) == 0 ? 1 : 0;
@@ -78,15 +75,13 @@ HAZARD(executable_memory_cannot_be_made_again) {
   }
 }
 
-// As `gdb -p` does. The pager may have a thread stopped for a moment.
+// As `gdb -p` does.
 std::vector<pid_t> stop_all_threads(pid_t process) {
   std::vector<pid_t> threads;
   DIR* folder = opendir(fmt::format("/proc/{}/task", process).c_str());
   while (const dirent* entry = readdir(folder)) {
     if (const auto thread = static_cast<pid_t>(std::strtol(entry->d_name, nullptr, 10))) {
-      while (ptrace(PTRACE_SEIZE, thread, 0, 0) < 0) {
-        usleep(1000);
-      }
+      SYS(ptrace(PTRACE_SEIZE, thread, 0, 0));
       threads.push_back(thread);
     }
   }
@@ -135,99 +130,10 @@ HAZARD(debugger_comes_during_evictions) {
   debug(true, 4);
 }
 
-pid_t helper_of(pid_t process) {
-  for (const auto& thread :
-       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process))) {
-    if (std::string name;
-        std::ifstream(thread.path() / "comm") >> name && name == "spillway-helper") {
-      return std::stoi(thread.path().filename());
-    }
-  }
-  return 0;
-}
-
-void stop_at_call(pid_t helper, const std::function<bool(const user_regs_struct&)>& is_it) {
-  while (ptrace(PTRACE_SEIZE, helper, 0, 0) < 0) {
-    usleep(1000);
-  }
-  for (SYS(ptrace(PTRACE_INTERRUPT, helper, 0, 0)); true;
-       SYS(ptrace(PTRACE_SYSCALL, helper, 0, 0))) {
-    user_regs_struct call{};
-    SYS(waitpid(helper, nullptr, __WALL));
-    SYS(ptrace(PTRACE_GETREGS, helper, 0, &call));
-    if (is_it(call)) {
-      return;
-    }
-  }
-}
-
-// A pipe holds some pages all over the child's memory, so its evictions have those to put back.
-void debug_beside_a_pipe(Pages& pages, bool then_writes,
-                         const std::function<void(pid_t helper)>& stop) {
-  constexpr size_t kHeld = 256;
-  const Pipe ready;
-  const Pipe resumed;
-  const pid_t child = in_doomed_child([&] {
-    std::array<int, 2> holder{};
-    SYS(pipe(holder.data()));
-    SYS(fcntl(holder[1], F_SETPIPE_SZ, kHeld * kPage));
-    for (size_t held = 0; held < kHeld; ++held) {  // While it is too small to be given the filter.
-      const size_t index = held * (pages.count() / kHeld);
-      pages.write(index);
-      const iovec page{pages.at(index), kPage};
-      SYS(vmsplice(holder[1], &page, 1, 0));
-    }
-    pages.write_all();
-    ready.post();
-    for (pollfd told{resumed.reading_end(), POLLIN}; poll(&told, 1, 0) <= 0;) {
-      pages.check_all();
-    }
-    pages.check_all();
-    for (size_t held = 0; held < kHeld; ++held) {
-      const size_t page = held * (pages.count() / kHeld);
-      alignas(kPage) std::array<char, kPage> seen{};
-      pages.write(page);
-      SYS(read(holder[0], seen.data(), kPage));
-      EXPECT(!then_writes || !mismatch(seen.data(), pages.tag(page)),
-             "the pipe has missed a write to page {}", page);
-    }
-  });
-  ready.await();
-  const pid_t helper = helper_of(child);
-  EXPECT(helper != 0, "the child is not paged");
-  stop(helper);
-  Pages symbols = Pages::map(limit_pages() / 2);
-  symbols.write_all();
-  symbols.check_all();
-  SYS(munmap(symbols.at(0), symbols.bytes()));
-  ptrace(PTRACE_DETACH, helper, 0, 0);  // On a slow machine, it has been made to already.
-  resumed.post();
-  join_child(child);
-}
-
-HAZARD(debugger_comes_as_a_page_is_put_back) {
-  Pages pages = Pages::map(2 * limit_pages());
-  debug_beside_a_pipe(pages, false, [&](pid_t helper) {
-    stop_at_call(helper, [&](const user_regs_struct& call) {
-      const uintptr_t to =
-          call.orig_rax == SYS_ioctl ? ptrace(PTRACE_PEEKDATA, helper, call.rdx, 0) : 0;
-      return to - reinterpret_cast<uintptr_t>(pages.at(0)) < pages.bytes();
-    });
-  });
-}
-
-HAZARD(debugger_cuts_the_check_of_spliced_pages_short) {
-  Pages pages = Pages::map(2 * limit_pages());
-  debug_beside_a_pipe(pages, true, [](pid_t helper) {
-    stop_at_call(helper, [](const user_regs_struct& call) {
-      return call.orig_rax == SYS_madvise && call.rdx == MADV_FREE;
-    });
-  });
-}
-
 HAZARD(pages_are_read_and_rewritten_at_random) {
   Pages pages = Pages::map(limit_pages() * 5 / 4);
   pages.write_all();
+  expect_were_out(pages.pages_out(), limit_pages() / 8);
   std::minstd_rand random(fresh_tag());
   for (int round = 0; round < 2; ++round) {
     for (size_t visit = 0; visit < 2 * pages.count(); ++visit) {

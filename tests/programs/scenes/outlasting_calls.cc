@@ -1,5 +1,5 @@
-// Calls and io_uring requests that are under way during a stop. They would notice if a pager
-// made read-only memory writable in order to take pages out.
+// Calls and io_uring requests that are under way while pages move. Some would notice if read-only
+// memory were made writable in order to take pages out.
 
 #include <fcntl.h>
 #include <sys/socket.h>
@@ -12,12 +12,10 @@
 
 #include "hazards/hazard.h"
 #include "kit/ring.h"
-#include "scenes/stopping.h"
 
 namespace programs {
 namespace {
 
-// Its pages leave only during a stop, so the pager has no easier choice than read-only ones.
 Pages spilled_code() {
   const Pages code = spilled();
   SYS(mprotect(code.at(0), code.bytes(), kReadWrite | PROT_EXEC));
@@ -135,7 +133,6 @@ HAZARD(request_waits_in_a_ring_while_executable_memory_must_leave) {
   expect_request_to_outlast([&] { pages.check_all(); });
 }
 
-// The process has no helper yet, and no stop holds a worker.
 HAZARD(rings_workers_fill_new_memory) {
   const int zeros = SYS(open("/dev/zero", O_RDONLY));
   const Pages pages = Pages::map(2 * oversize_pages());
@@ -148,9 +145,9 @@ HAZARD(rings_workers_fill_new_memory) {
     const int result = rings[ring].perform(read);
     EXPECT(result == static_cast<int>(read.len), "the request gave {}", result);
   });
+  expect_overflow_out(pages.pages_out());
 }
 
-// A thread that waits for a disk stops only when its call has ended.
 HAZARD(no_read_from_a_disk_writes_to_read_only_memory) {
   constexpr size_t kReaders = 8;
   const Pages code = spilled_code();
@@ -169,8 +166,7 @@ HAZARD(no_read_from_a_disk_writes_to_read_only_memory) {
   keep_reading(code, pages);
 }
 
-// The worker is running at one stop or another, on its way to wait.
-HAZARD(a_rings_worker_is_busy_during_stops) {
+HAZARD(a_rings_worker_is_busy_while_pages_move) {
   Pages pages = spilled();
   const Pipe pipe;
   std::array<int, 2> sockets{};
@@ -183,7 +179,7 @@ HAZARD(a_rings_worker_is_busy_during_stops) {
     while (SYS(read(sockets[1], bytes.data(), bytes.size())) > 0) {
     }
   });
-  const std::jthread mover = keep_causing_stops(pages);
+  const std::jthread paging = keep_paging(pages);
   const Ring ring;
   const io_uring_sqe request = splice_request(pipe.reading_end(), sockets[0], plenty);
   for (const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(2);

@@ -1,4 +1,4 @@
-// This needs a processor that has protection keys, as the guest of test_guest_kernel.py can.
+// This needs a processor that has protection keys, as a guest can.
 
 #include <sys/mman.h>
 #include <sys/wait.h>
@@ -13,8 +13,7 @@ namespace {
 
 HAZARD(memory_with_protection_keys_is_paged) {
   constexpr size_t kStripePages = 128;
-  const Pages first = spilled();  // So that the helper is older than the keys.
-  SYS(munmap(first.at(0), first.bytes()));
+
   const std::array<int, 3> keys = {SYS(pkey_alloc(0, 0)), SYS(pkey_alloc(0, 0)),
                                    SYS(pkey_alloc(0, 0))};
   const auto key_of = [&](size_t page) { return keys[page / kStripePages % keys.size()]; };
@@ -24,7 +23,6 @@ HAZARD(memory_with_protection_keys_is_paged) {
   }
   spill(pages);
 
-  // A page that has been through a fork moves only after the helper has written to it.
   const pid_t child = SYS(fork());
   if (child == 0) {
     _exit(0);

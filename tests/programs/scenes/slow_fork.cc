@@ -1,4 +1,4 @@
-// A fork that began before the pager attached makes a child of which no event tells.
+// A fork is under way while shared pages leave.
 
 #include <fcntl.h>
 #include <linux/userfaultfd.h>
@@ -15,14 +15,9 @@
 namespace programs {
 namespace {
 
-void spill_other_memory() {
-  const Pages pressure = spilled();
-  SYS(munmap(pressure.at(0), pressure.bytes()));
-}
-
 // A userfaultfd of its own holds the fork up once that has copied the memory, as a crowded host
 // can.
-HAZARD(shared_memory_has_a_child_that_was_being_forked_as_paging_began) {
+void fork_slowly(bool unmaps) {
   const int turnstile = own_userfaultfd(UFFD_FEATURE_EVENT_FORK);
   const Pipe copied;
   const pid_t keeper = in_child([&] {
@@ -33,12 +28,9 @@ HAZARD(shared_memory_has_a_child_that_was_being_forked_as_paging_began) {
     uffd_msg event;
     SYS(syscall(SYS_read, turnstile, &event, sizeof event));
   });
-  // Little, or the pager may take its filling for a burst and attach before the fork. It cannot
-  // follow one that a second userfaultfd holds.
   Pages shared = Pages::map(limit_pages() / 32, kAnonymousShared);
   shared.write_all();
   const Pipe pressed;
-  const bool unmaps = getenv("UNMAP") != nullptr;
   const auto stay = [&] {
     SYS(prctl(PR_SET_PDEATHSIG, SIGKILL));
     pressed.await();
@@ -49,7 +41,6 @@ HAZARD(shared_memory_has_a_child_that_was_being_forked_as_paging_began) {
   const Pipe born;
   const std::jthread forker([&] {
     join_child(in_child([&] {
-      SYS(open("/proc/self/pagemap", O_RDONLY));  // So that the pager does not attach to it.
       born.post();
       pressed.await();
       shared.check_all();
@@ -61,16 +52,21 @@ HAZARD(shared_memory_has_a_child_that_was_being_forked_as_paging_began) {
   }
   pressure.write_all();
   born.await();
-  for (int round = 0; round < 4 && shared.pages_out() == 0; ++round) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(400));
-    spill_other_memory();
-  }
+  press_on_memory();
   pressed.post();
   if (unmaps) {
     pressed.post();
     join_child(sibling);
   }
   join_child(keeper);
+}
+
+HAZARD(shared_memory_has_a_child_that_was_being_forked_as_paging_began) {
+  fork_slowly(false);
+}
+
+HAZARD(shared_memory_is_unmapped_while_a_child_is_being_forked) {
+  fork_slowly(true);
 }
 
 }  // namespace

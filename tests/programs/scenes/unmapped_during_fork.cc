@@ -11,7 +11,6 @@
 #include <csignal>
 #include <cstdio>
 #include <cstring>
-#include <fstream>
 #include <thread>
 
 #include "hazards/hazard.h"
@@ -19,23 +18,11 @@
 namespace programs {
 namespace {
 
-// Gives the pager every chance to evict them, and stops once it has.
-void press_on(const Pages& shared) {
-  for (int round = 0; round < 4 && shared.pages_out() == 0; ++round) {
-    const Pages pressure = spilled();
-    SYS(munmap(pressure.at(0), pressure.bytes()));
-    std::this_thread::sleep_for(std::chrono::milliseconds(400));
-  }
-}
-
-// A userfaultfd of its own holds the fork up for as long as a third process presses on the memory.
-// That one prints a line and reads one before it begins. It alone joins the cgroup whose list of
-// processes MEMBERS names, if that is set.
+// A userfaultfd of its own holds the fork up for as long as a third process pushes the pages out.
 HAZARD(shared_memory_is_unmapped_during_a_fork_that_is_held_throughout) {
   const Pages shared = Pages::map(limit_pages() / 8, kAnonymousShared);
   char* const bytes = reinterpret_cast<char*>(shared.at(0));
   const int turnstile = own_userfaultfd(UFFD_FEATURE_EVENT_FORK);
-  const Pipe shunned;
   const Pipe filled;
   const Pipe copied;
   const Pipe unmapped;
@@ -54,23 +41,15 @@ HAZARD(shared_memory_is_unmapped_during_a_fork_that_is_held_throughout) {
   const pid_t sibling = in_child([&] {
     SYS(prctl(PR_SET_PDEATHSIG, SIGKILL));
     SYS(close(turnstile));
-    if (const char* members = getenv("MEMBERS")) {
-      std::ofstream(members) << 0;
-    }
-    shunned.await();
+
     std::memset(bytes, 'x', shared.bytes());
     filled.post();
     unmapped.await();
-    SYS(write(STDOUT_FILENO, "\n", 1));
-    std::getchar();
-    press_on(shared);
+    push_out(shared);
     pressed.post();
     checked.await();
   });
-  // So that the pager attaches neither to it nor to its child. It would hear of the fork, and
-  // cannot follow one that a second userfaultfd holds.
-  SYS(open("/proc/self/pagemap", O_RDONLY));
-  shunned.post();
+
   filled.await();
   register_page(turnstile, reinterpret_cast<uintptr_t>(Pages::map(1, kAnonymousShared).at(0)));
   SYS(close(turnstile));

@@ -29,20 +29,15 @@ void fill_slowly(const Pages& pages, const std::function<void(char*, size_t)>& f
   }
 }
 
-// Returns once a small heap has been used for a second with no page of it taken away. Exits with
-// status 99 if that does not come about.
+// Returns once a small heap has been used for a second with no page of it taken away.
 void use_a_small_heap(size_t pages = limit_pages() / 16) {
   Pages heap = Pages::map(pages);
   const auto now = std::chrono::steady_clock::now;
-  const char* patience = std::getenv("PATIENCE");
-  const auto deadline =
-      now() + std::chrono::seconds(patience != nullptr ? std::atoi(patience) : 60);
+  const auto deadline = now() + 60s;
   std::minstd_rand random(fresh_tag());
   heap.write_all();
   for (auto disturbed_at = now(); now() - disturbed_at < 1s;) {
-    if (now() > deadline) {
-      _exit(99);
-    }
+    EXPECT(now() < deadline, "its heap is never left alone");
     const bool some_are_out = heap.pages_out() > 0;
     const size_t page = random() % heap.count();
     heap.check(page);
@@ -80,15 +75,12 @@ HAZARD(small_heap_beside_pinned_memory) {
   use_a_small_heap();
 }
 
-// The whole reserve must be back by the time of the burst.
 HAZARD(burst_after_most_of_the_limit_was_locked) {
   const Pages locked = Pages::map(most_of_the_limit());
   fill_slowly(locked, [](char* at, size_t size) { SYS(mlock(at, size)); });
   use_a_small_heap();
   SYS(munlock(locked.at(0), locked.bytes()));
-  while (locked.pages_out() < limit_pages() / 32) {
-    usleep(10'000);
-  }
+
   spilled().check_all();
 }
 

@@ -1,4 +1,4 @@
-// An AF_XDP socket pins the memory for its packets without waiting for a pager.
+// An AF_XDP socket pins the memory for its packets.
 
 #include <linux/if_xdp.h>
 #include <sched.h>
@@ -42,21 +42,7 @@ HAZARD(half_the_limit_is_registered_for_packets) {
   Pages area = Pages::map(limit_pages() / 2);
   Pages other = Pages::map(oversize_pages());
   area.write_all();
-  other.write_all();
-  register_for_packets(area);
-}
-
-// Says when they are cold, and waits for a line.
-HAZARD(cold_pages_are_registered_for_packets_on_cue) {
-  SYS(unshare(CLONE_NEWNET));
-  Pages area = Pages::map(limit_pages() / 4);
-  area.write_all();
-  for (int round = 0; round < 20 && area.pages_out() < limit_pages() / 8; ++round) {
-    press_on_memory();
-  }
-  char line = '\n';
-  SYS(write(STDOUT_FILENO, &line, 1));
-  SYS(read(STDIN_FILENO, &line, 1));
+  spill(other);
   register_for_packets(area);
 }
 

@@ -1,4 +1,4 @@
-# Programs for the swap engine's tests in guests.
+# Programs for this folder's tests in guests.
 if(SPILLWAY_SANITIZE)
   return()
 endif()
