@@ -19,6 +19,7 @@ constexpr const char* kOomControl = "memory.oom_control";
 constexpr const char* kMemoryAndSwapLimit = "memory.memsw.limit_in_bytes";
 // Past its share of swap, so that a container which has used that up can still page.
 constexpr uint64_t kRoomToExchange = 8 * kMiB;
+constexpr uint64_t kRoomToWake = 1 * kMiB;
 
 std::string format_limit(int cgroup_version, uint64_t bytes) {
   if (bytes >= Cgroup::kUnlimited && cgroup_version == 2) {
@@ -87,6 +88,20 @@ Settings settings_for(int cgroup_version, const SwapTerms& terms) {
 Settings::value_type without_second_limit(int cgroup_version) {
   return {cgroup_version == 1 ? kMemoryAndSwapLimit : kThrottleFile,
           format_limit(cgroup_version, Cgroup::kUnlimited)};
+}
+
+// It lowers the limit on memory and swap by a page, and raises it again. That limit is not the
+// owner's, and while there is room under it neither write waits.
+void wake_oom_waiters(const Cgroup& cgroup, const Charges& charges) {
+  if (!charges.has_oom_waiters) {
+    return;
+  }
+  const Path file = cgroup.folder() / kMemoryAndSwapLimit;
+  const uint64_t both = to_number(read_setting(file));
+  if (charges.resident + charges.swap + kRoomToWake <= both) {
+    (void)write_file(file, std::to_string(both - kPageSize));
+    (void)write_file(file, std::to_string(both));
+  }
 }
 
 Settings read_settings(const Cgroup& cgroup) {

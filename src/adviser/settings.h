@@ -41,6 +41,10 @@ Settings settings_for(int cgroup_version, const SwapTerms& terms);
 // The file that holds a container back besides its limit, and the value with which it does not.
 Settings::value_type without_second_limit(int cgroup_version);
 
+// On cgroup v1, has the threads that sleep at the limit try again. The kernel wakes them when a
+// page is freed or a limit rises, but not when a page goes to swap.
+void wake_oom_waiters(const Cgroup& cgroup, const Charges& charges);
+
 // What those files hold now, but for any that this kernel lacks.
 Settings read_settings(const Cgroup& cgroup);
 
