@@ -5,7 +5,7 @@ INSTALL := scripts/install-packages
 IMAGE := localhost/spillway:latest
 export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
 
-.PHONY: all test test-pager test-swap test-repeats test-long test-planted test-sanitized lint fuzz deb image \
+.PHONY: all test test-swap test-repeats test-long test-planted test-sanitized lint fuzz deb image \
 	test-package test-kubernetes audit promises demo bench bench-bulk bench-faults bench-crowd bench-device bench-disks \
 	bench-disk-costs bench-block bench-loans bench-storms sim-chaos sim-fleet format clean
 
@@ -17,10 +17,6 @@ all:
 test:
 	@$(INSTALL) build workloads test
 	@scripts/run-tests plain
-
-test-pager:
-	@$(INSTALL) build workloads test
-	@scripts/run-tests pager
 
 test-swap:
 	@$(INSTALL) build workloads test

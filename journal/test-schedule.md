@@ -10,7 +10,7 @@
 | The machine's swap, and files in tmpfs | This machine's DAMON pages out unmapped pages that have been idle for a minute. It spares anonymous memory. |
 | A test with a deadline, and any other user of the disk | Donors write through, and some of those tests throttle the disk. So they stay in one lane, and guests beside them have their disks in `/dev/shm`. |
 
-## The schedule
+## The schedule with the pager
 
 After one build, `scripts/run-tests ci` has three phases. Each cell has cores of its own, of 32.
 
@@ -25,6 +25,26 @@ Other repeats and planted bugs are in the stage that their other marks give them
 `make test` is the first phase without repeats, and then the deadlines that do not use the pager. The run ends with each stage's start and end, from which to adjust the shares.
 
 No test left CI. Two pairings of a real program with a fault on swap became repeats, and the swap engine's test of a loan's 2 s now runs alone.
+
+## With one engine
+
+The pager's stages are gone, and what users relied on in them now runs on the machine's swap, which is one for the whole machine. A cluster and its swap take about a second
+to come and go, and on three crowded cores the hazards alone are about 1,100 s of jobs. Taking turns, they would have made the run longer than the 1,220 s that it took with the pager.
+
+| option | |
+|---|---|
+| Hazards in guests | One takes 5 to 40 s there at a limit of 8 MiB, against about 3 s on the machine at 16. So guests get a choice of them, and `make test-long` all. |
+| A few tests that each run many hazards on a pool of threads | Built first: 147 s for all, eight at a time on three cores. A failure names no test, and the other tests still take turns. |
+| **One cluster for a whole stage** (`swap_together`) | Each hazard is a test, and so is every test of `run`, `attach` and totals that harms no host. Those that restart an agent, or read its whole status, keep their own cluster. |
+
+After one build, `scripts/run-tests ci` has two phases. Each cell has cores of its own, of 32.
+
+| | | |
+|---|---|---|
+| 10: the machine's swap: the tests that share a cluster, the others, the soak | 7: the shared parts, unit tests, the package; the sanitized builds and their tests, fuzzing | 15: guests, five at a time |
+| 12: tests with deadlines, first those that swap | 20: guests that time a stall, then the guests' repeats, then lint | |
+
+The first column sets the length: each of its stages needs the swap or a quiet disk, so none can overlap another. The shares are estimates from runs of single files; the run ends with each stage's start and end, from which to adjust them.
 
 ## Guests of one processor
 
