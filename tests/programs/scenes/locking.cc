@@ -16,15 +16,19 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-HAZARD(all_is_locked_during_evictions) {
-  const Pipe go;
-  const pid_t rival = in_child([&] {
+pid_t press_until(const Pipe& go) {
+  return in_child([&] {
     SYS(prctl(PR_SET_PDEATHSIG, SIGKILL));
     Pages pages = Pages::map(limit_pages());
     for (pollfd done{go.reading_end(), POLLIN}; poll(&done, 1, 0) == 0;) {
       pages.write_all();
     }
   });
+}
+
+HAZARD(all_is_locked_during_evictions) {
+  const Pipe go;
+  const pid_t rival = press_until(go);
   Pages pages = Pages::map(limit_pages() / 4);
   size_t were_out = 0;
   std::minstd_rand random(fresh_tag());
@@ -49,13 +53,7 @@ HAZARD(all_is_locked_during_evictions) {
 
 HAZARD(all_is_locked_as_the_first_pages_leave) {
   const Pipe go;
-  const pid_t rival = in_child([&] {
-    SYS(prctl(PR_SET_PDEATHSIG, SIGKILL));
-    Pages pages = Pages::map(limit_pages());
-    for (pollfd done{go.reading_end(), POLLIN}; poll(&done, 1, 0) == 0;) {
-      pages.write_all();
-    }
-  });
+  const pid_t rival = press_until(go);
   Pages pages = Pages::map(limit_pages() / 16);
   pages.write_all();
   const int sizes = SYS(open("/proc/self/statm", O_RDONLY));

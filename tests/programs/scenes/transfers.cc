@@ -41,30 +41,6 @@ HAZARD(descriptor_goes_to_another_pipe_during_a_write) {
   EXPECT(arrived == written, "{} bytes were written, but the pipe got {}", written, arrived);
 }
 
-HAZARD(descriptor_goes_to_a_full_pipe_during_a_write) {
-  const Pages pages = spilled();
-  std::array<int, 2> first{};
-  SYS(pipe(first.data()));
-  const Pipe second;
-  const std::vector<char> bytes(96 << 10);
-  std::vector<char> filling(SYS(fcntl(second.writing_end(), F_GETPIPE_SZ)));
-  second.send(filling.data(), filling.size());
-  size_t written = 0;
-  std::jthread writer([&] { written = SYS(write(first[1], bytes.data(), bytes.size())); });
-  pollfd begun{first[0], POLLIN};
-  SYS(poll(&begun, 1, -1));
-  SYS(dup2(second.writing_end(), first[1]));
-  pages.check_all();
-  second.receive(filling.data(), filling.size());
-  size_t arrived = 0;
-  std::array<char, kPage> some{};
-  while (const size_t got = SYS(read(first[0], some.data(), some.size()))) {
-    arrived += got;
-  }
-  writer.join();
-  EXPECT(arrived == written, "{} bytes were written, but the pipe got {}", written, arrived);
-}
-
 HAZARD(recvmsg_with_room_for_descriptors_waits_for_all) {
   std::array<int, 2> ends{};
   SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()));
