@@ -31,7 +31,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [463](bug-463-signals-wait-while-frozen.md) | partly fixed | On cgroup v1, a frozen container cannot be killed while the agent is away |
 | [801](bug-801-restored-state.md) | partly fixed | A state folder that was put back from a copy gave stale pages |
 | [803](bug-803-moved-disk-directory.md) | partly fixed | After `disk_directory` had moved, the next revival lost the pages on local disk |
-| [814](bug-814-any-host-could-forget.md) | partly fixed | Any host with the secret could destroy a paused host's pages |
 | [828](bug-828-reader-of-an-ended-jobs-file.md) | partly fixed | Whoever reads an ended job's file in `/dev/shm` can be killed |
 | [838](bug-838-waiting-container-grows.md) | partly fixed | A waiting container grows far past its limit |
 | [839](bug-839-small-fallocates.md) | partly fixed | Small `fallocate`s voided the limit |
@@ -71,7 +70,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1244](bug-1244-loan-past-swap-size.md) | partly fixed | A loan that is larger than the free swap cannot be called |
 | [1247](bug-1247-one-read-into-huge-pages.md) | open | On cgroup v2, large reads into huge pages take a job far past its limit |
 | [1253](bug-1253-repair-stays-past-the-borrow-limit.md) | partly fixed | A repair onto larger slabs stays past the borrow limit |
-| [1260](bug-1260-replaced-donor-has-another-name.md) | open | A donor that is replaced under another name is never used |
 | [1261](bug-1261-holder-returns-with-another-slab-size.md) | partly fixed | A holder that returns with another slab size is not repaired |
 | [1276](bug-1276-killed-before-swap-is-on-again.md) | open | After `swap off`, the next container that `attach_under` finds is killed before swap is on |
 | [1280](bug-1280-inner-guarantee.md) | partly fixed | A container hangs for good if a cgroup in it has a `memory.min` |
@@ -88,6 +86,8 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1330](bug-1330-a-guest-stands-still.md) | open | A Linux 7.3 guest stands still amid faults |
 | [1331](bug-1331-a-stalling-donor-slows-reads.md) | open | On a busy host, a donor that stalls slows reads more than promised |
 | [1332](bug-1332-reads-leave-the-rack.md) | open | Under the swap engine, more reads can leave the rack than promised |
+| [1350](bug-1350-unread-sockets-get-a-server-killed.md) | open | On cgroup v2, a server whose unread sockets fill its limit is killed |
+| [1351](bug-1351-calls-fail-in-a-burst.md) | open | On cgroup v1, a call can fail while other threads burst at a small limit |
 
 ## Limits
 
@@ -490,6 +490,7 @@ These were still open in the userfaultfd pager when [it was removed](removing-th
 | [811](bug-811-commented-out-secret.md) | A secret that was commented out stayed valid |
 | [812](bug-812-change-of-engine-paged-everybody.md) | After a change to the pager, cgroups that had not opted in were paged |
 | [813](bug-813-clean-stop-saved-nothing.md) | A clean restart of all holders lost unsaved pages |
+| [814](bug-814-any-host-could-forget.md) | Any host with the secret could destroy a paused host's pages |
 | [820](bug-820-watchdog-kills-while-page-cache-is-reclaimed.md) | The watchdog killed while the kernel was recycling page cache |
 | [821](bug-821-watchdog-kills-while-zeros-leave.md) | The watchdog killed a job that cleared its memory |
 | [822](bug-822-watchdog-kills-for-silent-donors.md) | The watchdog killed a bystander when donors paused |
@@ -633,6 +634,7 @@ These were still open in the userfaultfd pager when [it was removed](removing-th
 | [1250](bug-1250-spreading-stays-past-the-borrow-limit.md) | Copies that spread onto larger slabs stay past the borrow limit |
 | [1252](bug-1252-echoed-flag-left-gaps.md) | With `MSG_CMSG_CLOEXEC`, a first stop still left gaps between the records of a `recvmmsg` |
 | [1259](bug-1259-two-spoilt-holders-take-over-30-s.md) | With two spoilt holders, a full pool took over 30 s to repair |
+| [1260](bug-1260-replaced-donor-has-another-name.md) | A donor that is replaced under another name is never used |
 | [1262](bug-1262-quotas-count-kept-slabs-at-the-new-size.md) | Quotas count kept slabs at the new size |
 | [1263](bug-1263-one-rack-name-in-two-zones.md) | A rack's name in two zones keeps pages on local disk |
 | [1264](bug-1264-an-idle-volume-never-hears-of-a-new-zone.md) | An idle volume never hears of a new zone |
@@ -656,3 +658,4 @@ These were still open in the userfaultfd pager when [it was removed](removing-th
 | [1311](bug-1311-inner-restarted-writer.md) | A writer that is started again and again gets its whole container killed |
 | [1312](bug-1312-late-ban-on-writeback.md) | An owner's `memory.zswap.writeback = 0` is lost |
 | [1340](bug-1340-kill-notice-needs-a-new-kernel.md) | Before Linux 6.9, the reason for a kill never reached the container's log |
+| [1352](bug-1352-sleepers-are-never-woken.md) | On cgroup v1, a thread that fell asleep at the limit could sleep for good |
