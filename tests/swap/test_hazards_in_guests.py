@@ -38,7 +38,7 @@ def play(script, kernel="7.x", **options):
 
 @pytest.mark.parametrize("kind", CHOSEN)
 @pytest.mark.parametrize("kernel", ["6.12", pytest.param("7.x", marks=pytest.mark.repeats),
-                                    pytest.param("6.1", marks=pytest.mark.repeats)])
+                                    pytest.param("6.1", marks=pytest.mark.long)])
 def test_hazards(kernel, kind):
     assert play(small(*CHOSEN[kind]), kernel) == 0
 
