@@ -59,11 +59,11 @@ writes_under_way_are_bounded() {
   for writer in $(seq "$1"); do
     echo "$RECLAIM_ALL" >"/sys/fs/cgroup/$MEMORY/writer$writer/$RECLAIM" &
   done
-  await '[ "$(writeback_kib)" -gt 8192 ]'
+  await '[ "$(writeback_kib)" -gt 2048 ]'
   await 'kib=$(writeback_kib); sleep 2; [ "$(writeback_kib)" = "$kib" ]'
   say "$kib KiB are being written, in queues of $room_kib KiB"
-  # Each thread that waits for room has marked one more request's worth of pages.
-  [ "$kib" -le $((64 * 1024 + $1 * 128)) ] || fail "that is too much"
+  # A quarter is kept for reads. Each thread that waits has marked one more request's pages.
+  [ "$kib" -le $((48 * 1024 + $1 * 128)) ] || fail "that is too much"
   kill -CONT "$server"
   for writer in $(seq "$1"); do
     finish_checker "writer$writer" 0

@@ -27,7 +27,7 @@ def test_requests_are_merged_only_while_every_page_has_a_spare_copy(kernel, tran
     long("7.x", "ublk", 16), long("7.x", "nbd", 1), long("7.x", "loop", 16)])
 def test_the_queues_hold_64_mib_at_most(kernel, transport, areas):
     settings = f"swap_areas = {areas}\npage_whole_host = true"
-    assert check("writes_under_way_are_bounded 24 8", kernel, transport, settings,
+    assert check("writes_under_way_are_bounded 48 4", kernel, transport, settings,
                  "--lend", "1G", memory="3G", kernel_options="transparent_hugepage=never") == 0
 
 
