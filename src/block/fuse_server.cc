@@ -10,6 +10,7 @@
 
 #include <cstring>
 
+#include "base/knob.h"
 #include "block/fuse_mount.h"
 #include "block/queue_settings.h"
 
@@ -76,7 +77,9 @@ FuseServer::FuseServer(EventLoop& loop, const Fd& connection, Device& device, Lo
 }
 
 void FuseServer::receive() {
-  for (size_t taken = 0; taken < kFuseSlots && !free_.empty(); ++taken) {
+  long bytes = 0;
+  for (size_t taken = 0; taken < kFuseSlots && !free_.empty() && bytes < KNOB(TAKE, 1 << 20) * 1024;
+       ++taken) {
     Slot& slot = *free_.back();
     if (::read(connection_.get(), slot.before_data(sizeof(FuseRequest)),
                sizeof(FuseRequest) + slot.data.size()) < 0) {
@@ -87,6 +90,7 @@ void FuseServer::receive() {
       return;
     }
     free_.pop_back();
+    bytes += slot.request.header.len;
     dispatch(slot);
   }
   if (free_.empty()) {

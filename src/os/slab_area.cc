@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/knob.h"
 #include "os/direct_io.h"
 
 #ifdef __SANITIZE_THREAD__
@@ -104,8 +105,12 @@ Status SlabArea::save_in_place(Extents extents, Bytes memory,
   for (Extent rest : with_small_gaps_filled(extents)) {
     while (rest.size > 0 && wanted) {
       const MutableBytes copy = room.first(std::min<size_t>(room.size(), rest.size));
-      copy_from_slab(&memory[rest.offset], copy.size(), copy.data());
-      writes.push_back({place_.position + rest.offset, copy});
+      if (!KNOB(NOCOPY, 0))
+        copy_from_slab(&memory[rest.offset], copy.size(), copy.data());
+      writes.push_back(
+          {place_.position + rest.offset,
+           KNOB(NOCOPY, 0) ? MutableBytes(const_cast<std::byte*>(&memory[rest.offset]), copy.size())
+                           : copy});
       room = room.subspan(copy.size());
       rest.offset += copy.size();
       rest.size -= copy.size();
