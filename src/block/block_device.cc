@@ -174,8 +174,7 @@ void BlockDevice::advance() {
     start(job);
   }
   for (; !to_fetch_.empty() && try_submit(*to_fetch_.front()); to_fetch_.pop_front()) {
-    if (to_fetch_.front()->length <= uint64_t(KNOB(PACE, 1024)) * 1024)
-      pacer_.note_read_begun(clock_.now());
+    pacer_.note_read_begun(clock_.now());
   }
   if (!to_store_.empty()) {
     next_slice_->set_no_later_than(pacer_.next_slice(clock_.now(), bytes_to_store_));
@@ -286,8 +285,7 @@ void BlockDevice::on_completion(Piece& piece, PageMask lost) {
   if (piece.storing) {
     pacer_.note_write_ended();
   } else {
-    if (piece.length <= uint64_t(KNOB(PACE, 1024)) * 1024)
-      pacer_.note_read_ended();
+    pacer_.note_read_ended();
     store_.note_wait(monotonic_now() - piece.created);
   }
   if (lost != 0 || job.abandoned) {

@@ -10,7 +10,6 @@
 
 #include <cstring>
 
-#include "base/knob.h"
 #include "block/fuse_mount.h"
 #include "block/queue_settings.h"
 
@@ -77,9 +76,7 @@ FuseServer::FuseServer(EventLoop& loop, const Fd& connection, Device& device, Lo
 }
 
 void FuseServer::receive() {
-  long bytes = 0;
-  for (size_t taken = 0; taken < kFuseSlots && !free_.empty() && bytes < KNOB(TAKE, 1 << 20) * 1024;
-       ++taken) {
+  for (size_t taken = 0; taken < kFuseSlots && !free_.empty(); ++taken) {
     Slot& slot = *free_.back();
     if (::read(connection_.get(), slot.before_data(sizeof(FuseRequest)),
                sizeof(FuseRequest) + slot.data.size()) < 0) {
@@ -90,7 +87,6 @@ void FuseServer::receive() {
       return;
     }
     free_.pop_back();
-    bytes += slot.request.header.len;
     dispatch(slot);
   }
   if (free_.empty()) {

@@ -1,4 +1,3 @@
-#include "base/knob.h"
 #pragma once
 
 #include <algorithm>
@@ -40,12 +39,12 @@ class WritePacer {
   // A slice becomes one of the few batches that the store takes, so it is small only while there
   // are reads and the store keeps up.
   uint64_t slice_bytes(Instant now) const {
-    return now < last_read_ + kLately && now >= last_full_ + kLately ? kSmallSlice
-                                                                     : KNOB(SLICE, 256) * 1024;
+    return now < last_read_ + kLately && now >= last_full_ + kLately ? kSmallSlice : kLargeSlice;
   }
 
  private:
   static constexpr uint64_t kSmallSlice = 128 * kKiB;
+  static constexpr uint64_t kLargeSlice = 256 * kKiB;
   static constexpr Duration kLately = 5ms;
 
   size_t reads_ = 0;

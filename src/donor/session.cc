@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
 #include "donor/forgetting.h"
 #include "protocol/version_5.h"
 
@@ -389,8 +388,6 @@ Status Session::read(const Header& request, Bytes body) {
 // the kernel keeps each huge page that the reply touches, even through a reclaim. So it may touch
 // two, only one may be on its way, and not for long.
 Handover Session::choose_handover() {
-  if (KNOB(INPLACE, 0))
-    return Handover::kInPlace;
   if (in_place_timer_->when() != Instant::max() && !channel_.is_drained()) {
     return Handover::kCopy;
   }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
 #include "os/direct_io.h"
 
 #ifdef __SANITIZE_THREAD__
@@ -105,12 +104,8 @@ Status SlabArea::save_in_place(Extents extents, Bytes memory,
   for (Extent rest : with_small_gaps_filled(extents)) {
     while (rest.size > 0 && wanted) {
       const MutableBytes copy = room.first(std::min<size_t>(room.size(), rest.size));
-      if (!KNOB(NOCOPY, 0))
-        copy_from_slab(&memory[rest.offset], copy.size(), copy.data());
-      writes.push_back(
-          {place_.position + rest.offset,
-           KNOB(NOCOPY, 0) ? MutableBytes(const_cast<std::byte*>(&memory[rest.offset]), copy.size())
-                           : copy});
+      copy_from_slab(&memory[rest.offset], copy.size(), copy.data());
+      writes.push_back({place_.position + rest.offset, copy});
       room = room.subspan(copy.size());
       rest.offset += copy.size();
       rest.size -= copy.size();

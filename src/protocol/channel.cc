@@ -2,13 +2,11 @@
 
 #include <numeric>
 
-#include "base/knob.h"
 #include "base/size.h"
 
 namespace spillway {
 namespace {
 
-thread_local void* last_tagged;
 // The reply to a read of one page arrives in one system call.
 constexpr size_t kInboxSize = kPageSize + 512;
 // Sixteen of them do.
@@ -76,10 +74,7 @@ void Channel::secure(const SessionKeys& keys) {
 size_t Channel::send(Header header, Bytes body, std::span<const iovec> payload, Handover handover) {
   header.payload_size = size_of(payload);
   if (tagger_ && needs_tag(header)) {
-    const PayloadTagger::Tag tag =
-        KNOB(ONETAG, 0) && payload[0].iov_base == std::exchange(last_tagged, payload[0].iov_base)
-            ? PayloadTagger::Tag{}
-            : tagger_->tag(payloads_sent_++, payload);
+    const PayloadTagger::Tag tag = tagger_->tag(payloads_sent_++, payload);
     tagged_body_.assign(body.begin(), body.end());
     tagged_body_.insert(tagged_body_.end(), tag.begin(), tag.end());
     body = tagged_body_;
@@ -280,8 +275,7 @@ void Channel::check_payload() {
   }
   const uint64_t number = payloads_received_++;
   const std::span<const iovec> payload = receiver_.payload_space();
-  if (size_of(payload) > 0 && !same_secret(incoming_tag_, tag_checker_->tag(number, payload)) &&
-      !KNOB(ONETAG, 0)) {
+  if (size_of(payload) > 0 && !same_secret(incoming_tag_, tag_checker_->tag(number, payload))) {
     incoming_.header.outcome = Outcome::kGarbled;
   }
 }

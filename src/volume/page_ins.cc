@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/bits.h"
-#include "base/knob.h"
 #include "volume/donor_link.h"
 #include "volume/recheck.h"
 #include "volume/slow_copies.h"
@@ -26,8 +25,6 @@ constexpr Duration kHedgeDisksAfter = 1s;
 constexpr size_t kMaxRowsGathering = 256;
 // Pages that wait for absent donors or hung disks may keep only these: they may wait for ever.
 constexpr size_t kMaxRowsStranded = kMaxRowsGathering / 2;
-// The first page of a frame waits for the last.
-
 constexpr Duration kLossLogPause = 1s;
 
 Duration patience_of(PageIns::Client client) {
@@ -145,9 +142,6 @@ void PageIns::step(bool members_changed) {
     }
   }
   start_queued();
-  for (Joint& joint : std::span(joints_).first(std::exchange(joint_count_, 0))) {
-    send(joint);
-  }
   complete_finished(now);
 }
 
@@ -216,61 +210,10 @@ void PageIns::plan(Batch& batch) {
   for (const Request& request : std::span(requests_).first(request_count_)) {
     const Asked asked{&batch,        ++serial_,      request.member_index, request.member->slab(),
                       request.pages, request.sharers};
-    // A disk fails a whole request for one bad sector, so only reads of memory are joined.
-    if (KNOB(JOIN, 0) && batch.client == Client::kCaller && !request.is_full &&
-        request.member->link() != nullptr && request.member->standing == Standing::kLent) {
-      join(request, asked);
-      continue;
-    }
     request.member->read(
         request.extents, batch.urgency, batch.tagging,
         [this, asked](Outcome outcome, Bytes data) { on_answer(asked, outcome, data); });
   }
-}
-
-void PageIns::join(const Request& request, const Asked& asked) {
-  const Batch& batch = *asked.batch;
-  const uint64_t size = total_size(request.extents);
-  const auto in_use = std::span(joints_).first(joint_count_);
-  const auto has_room = [&](const Joint& one) {
-    return one.member == request.member && one.urgency == batch.urgency &&
-           one.tagging == batch.tagging &&
-           one.size + size <= KNOB(JOIN, 0) * context_.options.page_size;
-  };
-  const size_t found = std::ranges::find_if(in_use, has_room) - in_use.begin();
-  if (found == joint_count_) {
-    joints_.resize(std::max(joints_.size(), ++joint_count_));
-    joints_[found].member = request.member;
-    joints_[found].urgency = batch.urgency;
-    joints_[found].tagging = batch.tagging;
-  }
-  Joint& joint = joints_[found];
-  for (const Extent extent : request.extents) {
-    append_extent(joint.extents, extent);
-  }
-  joint.size += size;
-  joint.parts.push_back({asked, static_cast<uint32_t>(size)});
-}
-
-void PageIns::send(Joint& joint) {
-  Member::Done done = [this, asked = joint.parts.front().asked](Outcome outcome, Bytes data) {
-    on_answer(asked, outcome, data);
-  };
-  if (joint.parts.size() > 1) {
-    done = [this, parts = joint.parts](Outcome outcome, Bytes data) {
-      // The slab may have been parked meanwhile. Then each part is asked for again by itself.
-      outcome = outcome == Outcome::kDiskError ? Outcome::kUnanswered : outcome;
-      for (const auto& [asked, size] : parts) {
-        const Bytes own = data.first(std::min<size_t>(size, data.size()));
-        on_answer(asked, outcome, own);
-        data = data.subspan(own.size());
-      }
-    };
-  }
-  joint.member->read(joint.extents, joint.urgency, joint.tagging, std::move(done));
-  joint.size = 0;
-  joint.extents.clear();
-  joint.parts.clear();
 }
 
 void PageIns::plan_page(Batch& batch, unsigned index) {

@@ -86,21 +86,6 @@ class PageIns {
     PageMask sharers;
   };
 
-  // What several batches ask of one slab in one step, which goes in one frame. Each page still
-  // succeeds, fails or is hedged by itself.
-  struct Joint {
-    struct Part {
-      Asked asked;
-      uint32_t size;
-    };
-    Member* member;
-    Urgency urgency;
-    Tagging tagging;
-    uint64_t size = 0;
-    std::vector<Extent> extents;
-    std::vector<Part> parts;
-  };
-
   void start(std::unique_ptr<Batch> batch);
   void start_queued();
   void hedge(Batch& batch, Instant now);
@@ -115,9 +100,6 @@ class PageIns {
                     bool may_wait_long);
   void add_request(Stripe& stripe, unsigned member_index, unsigned page_index, uint32_t row,
                    bool alone);
-
-  void join(const Request& request, const Asked& asked);
-  void send(Joint& joint);
 
   void on_answer(const Asked& asked, Outcome outcome, Bytes payload);
   void take_copy(Batch& batch, unsigned index, unsigned member_index, const std::byte* copy);
@@ -146,8 +128,6 @@ class PageIns {
 
   std::vector<Request> requests_;  // Scratch for plan(); the first request_count_ are in use.
   size_t request_count_ = 0;
-  std::vector<Joint> joints_;  // Scratch for step(); the first joint_count_ are in use.
-  size_t joint_count_ = 0;
 };
 
 }  // namespace spillway

@@ -1,4 +1,3 @@
-#include "base/knob.h"
 #pragma once
 
 #include <algorithm>
@@ -29,8 +28,6 @@ class SealedPages {
   std::byte* at(size_t index) const { return buffer_.data() + index * page_size_; }
 
   Seal seal(size_t index, Sealer& sealer, PageNumber page, const std::byte* plain) {
-    if (KNOB(SEAL, 0))
-      return sealer.seal(page, plain, at(index));
     // A cipher may keep half-done work in its output.
     alignas(kPageSize) std::array<std::byte, kPageSize> sealed;
     const Seal seal = sealer.seal(page, plain, sealed.data());
