@@ -1,6 +1,6 @@
 # Bug 363: A lost page fails the reads that were merged with it
 
-Status: fixed on Linux 6.1 and 6.12, and partly on 7.3. Found by: reading the code.
+Status: partly fixed. Found by: reading the code. The fix below has been narrowed: devices [merge again while every page has a spare copy](large-requests.md).
 
 **How it showed.** In a small area whose holes a memfd had filled, its owner got `SIGBUS` for a neighbour's loss.
 

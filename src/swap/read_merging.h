@@ -26,9 +26,9 @@ class ReadMerging {
   // Once the area's device has been started. It starts a thread, and so may wait.
   void add_device(uint32_t area, Path node);
 
-  // For the area's own thread, again and again; it never waits. Linux 6.11 to 6.18 may hold all new
-  // requests back while a device's merging changes, until those in flight have ended. So that is
-  // put off while `has_stalled_requests`.
+  // For the area's own thread, again and again; it never waits. Some kernels hold all new requests
+  // back while a device's merging changes, until those in flight have ended. So that is put off
+  // while `has_stalled_requests`.
   void note(uint32_t area, const VolumeStats& stats, bool has_stalled_requests);
   // Whether such a change has been waiting for seconds, and with it all new requests.
   bool is_change_stuck(uint32_t area) const;
