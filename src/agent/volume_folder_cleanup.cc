@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "control/lasting_volumes.h"
-#include "control/witness_memory.h"
 #include "os/folder_lock.h"
 
 namespace spillway {
@@ -23,7 +22,6 @@ VolumeFolderCleanup::VolumeFolderCleanup(Clock& clock, const Path& disk_director
 void VolumeFolderCleanup::start_pass() {
   if (!is_busy_.exchange(true)) {
     worker_.add_task([this] {
-      remove_abandoned_witnesses();
       remove_abandoned();
       is_busy_ = false;
     });

@@ -9,7 +9,7 @@
 
 namespace spillway {
 
-// Removes the witnesses and the slabs on local disk of the volumes whose state has been deleted, or
+// Removes the slabs on local disk of the volumes whose state has been deleted, or
 // lost in a reboot. It goes by what it finds, so it needs no record of them.
 class VolumeFolderCleanup {
  public:

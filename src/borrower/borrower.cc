@@ -188,9 +188,6 @@ class EnrolledBorrower final : public Borrower {
     Environment env = system_->environment();
     env.state = folder_ ? &folder_->store() : nullptr;
     TRY_ASSIGN(volume_, Volume::create(env, std::move(volume)));
-    if (const Status disowned = folder_ ? folder_->disown_copies() : Status(); !disowned) {
-      spdlog::warn("{}: {}", options_.name, disowned.error().message);
-    }
     enrolment_.protection = volume_->protection();
     enrolment_.donors = volume_->donors();
     enrolment_.credential = volume_->credential();
@@ -352,7 +349,7 @@ Result<std::unique_ptr<Borrower>> Borrower::start(EventLoop& loop, BorrowerOptio
       fmt::format("cannot use the volume in {}", options.state_folder.string());
   Result<std::unique_ptr<StateFolder>> folder = nullptr;
   if (!options.state_folder.empty()) {
-    folder = StateFolder::open(options.state_folder);
+    folder = StateFolder::open(options.state_folder, options.state_needs_witness);
   }
   if (!folder) {
     return folder.error().within(refusal);

@@ -19,6 +19,9 @@ struct BorrowerOptions {
   // Where the volume's state outlives this process: a folder of its own on a ramfs. start()
   // revives the volume that it finds there, or else creates one. Empty: it ends with the process.
   Path state_folder;
+  // Whether state is refused unless its witness shows it to be the latest. Turn it off only where
+  // no backup is ever put back, and a refusal would cost more than the volume.
+  bool state_needs_witness = true;
   // Whether the agent's read deadline and refusal grace apply. They fail pages that may be safe,
   // which only suits a caller that can ask again.
   bool has_deadlines = true;

@@ -12,13 +12,6 @@ constexpr Duration kBusyFolderPoll = 10ms;
 constexpr Duration kDeletionPoll = 500ms;
 constexpr Duration kRestAfterFailedMove = 30s;
 
-// It looks first, since even a call that finds the file would wait for a frozen file system.
-void leave_note(const Path& file) {
-  if (::access(file.c_str(), F_OK) != 0) {
-    std::ignore = write_file(file, "", 0600);
-  }
-}
-
 }  // namespace
 
 LocalDisk::LocalDisk(EventLoop& loop, DirectDisk& disk, StateFolder& state, std::string name)
@@ -84,9 +77,6 @@ Status LocalDisk::start_move(const Path& disk_directory) {
       (*self)->end_move(outcome);
     }
   }));
-  if (const std::optional<Path> note = state_.witness_note_in(disk_directory)) {
-    note_writer_.add_task([file = *note] { leave_note(file); });
-  }
   has_folder_ = true;
   set_limit(limit_);
   return {};

@@ -1,13 +1,12 @@
 #include "borrower/state_folder.h"
 
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "base/text.h"
+#include "borrower/witness_file.h"
 #include "control/lasting_volumes.h"
-#include "control/witness_memory.h"
 #include "os/system_random.h"
 #include "volume/state_file.h"
 
@@ -22,26 +21,18 @@ constexpr const char* kOriginFile = "origin";
 // The disk directories that have followed that of the terms, each ended by a zero byte.
 constexpr const char* kMovesFile = "moves";
 constexpr std::string_view kMarkerPrefix = "id-";
-// In the volume's folder on local disk, which no copy of the state folder takes back in time.
-constexpr const char* kWitnessNote = "witnessed";
 constexpr const char* kRefugeSuffix = ".rescued";
-
-Error put_back_from_a_copy() {
-  return failure(
-      "it has been put back from a copy, and may give stale pages. Delete the folder to begin an "
-      "empty volume");
-}
 
 }  // namespace
 
-Result<std::unique_ptr<StateFolder>> StateFolder::open(const Path& folder) {
+Result<std::unique_ptr<StateFolder>> StateFolder::open(const Path& folder, bool needs_witness) {
   TRY_ASSIGN(auto store, MappedStateStore::open(folder));
   TRY_ASSIGN(std::vector<std::string> names, store->list());
   std::erase(names, MappedStateStore::kDraftFile);
   std::unique_ptr<StateFolder> opened(new StateFolder(std::move(store)));
   const bool holds_volume = !names.empty() && std::ranges::count(names, kUnfinishedFile) == 0;
   TRY(holds_volume ? opened->read(names) : opened->begin());
-  TRY(opened->call_witnesses());
+  TRY(opened->call_witness(needs_witness && holds_volume));
   return opened;
 }
 
@@ -56,7 +47,8 @@ Status StateFolder::begin() {
   is_unfinished_ = true;
   remove_contents();
   marker_name_ = fmt::format("{}{:016x}", kMarkerPrefix, SystemRandom().draw<uint64_t>());
-  return store_->write(marker_name_, {});
+  TRY(store_->write(marker_name_, {}));
+  return write_origin();
 }
 
 Status StateFolder::read(const std::vector<std::string>& names) {
@@ -75,27 +67,9 @@ Status StateFolder::read(const std::vector<std::string>& names) {
   marker_name_ = *marker;
   disk_directories_ = {terms_->system.disk_directory};
   TRY(std::ranges::count(names, kMovesFile) != 0 ? read_moves() : Status());
-  const bool has_origin = std::ranges::count(names, kOriginFile) != 0;
-  has_had_witness_ =
-      has_origin || std::ranges::any_of(disk_directories_, [this](const Path& directory) {
-        return ::access((disk_folder_in(directory) / kWitnessNote).c_str(), F_OK) == 0;
-      });
-  return check_that_it_is_the_original(has_origin);
-}
-
-// A copy would free the original's slabs, or serve pages that have been overwritten since. And the
-// agent takes a folder that has moved for a deleted one.
-Status StateFolder::check_that_it_is_the_original(bool has_origin) const {
-  const Path link = disk_folder_in(disk_directories_.front()) += kMarkerLinkExtension;
-  std::error_code problem;
-  TRY_ASSIGN(const Path original, has_origin
-                                      ? read_origin()
-                                      : std::filesystem::read_symlink(link, problem).parent_path());
-  if (!problem && original != store_->folder()) {
-    return failure("it has been copied or moved from {}, and can be revived only there",
-                   original.string());
-  }
-  if (std::filesystem::exists(deaths_in(terms_->system.disk_directory) / marker_name_, problem)) {
+  TRY(std::ranges::count(names, kOriginFile) != 0 ? check_origin() : Status());
+  if (std::error_code unknown;
+      std::filesystem::exists(deaths_in(terms_->system.disk_directory) / marker_name_, unknown)) {
     return failure(
         "the folder has been away, so the agent has freed its slabs. Delete it to begin an empty "
         "volume");
@@ -103,58 +77,39 @@ Status StateFolder::check_that_it_is_the_original(bool has_origin) const {
   return {};
 }
 
-Result<Path> StateFolder::read_origin() const {
-  TRY_ASSIGN(const StateFile file, StateFile::open(*store_, kOriginFile));
-  const auto inode = decode_front<uint64_t>(file.fixed());
-  if (!inode) {
-    return damaged_state(kOriginFile);
-  }
-  const Bytes rest = file.fixed().subspan(sizeof *inode);
-  Path folder = std::string(reinterpret_cast<const char*>(rest.data()), rest.size());
-  TRY_ASSIGN(const uint64_t real_inode, store_->inode_of(kOriginFile));
-  if (folder == store_->folder() && *inode != real_inode) {
-    return put_back_from_a_copy();
-  }
-  return folder;
-}
-
-Status StateFolder::disown_copies() {
-  if (!witness_file_) {
-    return {};  // The next process would take an origin without it for a copy's.
-  }
-  witness_file_->stamp();
+Status StateFolder::write_origin() {
   TRY_ASSIGN(const uint64_t inode, store_->next_inode());
   const std::string fixed =
       std::string(reinterpret_cast<const char*>(&inode), sizeof inode) + store_->folder().string();
   return StateFile::write(*store_, kOriginFile, std::as_bytes(std::span(fixed)));
 }
 
-// To refuse a revival for want of one would lose every page. But only a copy, or a hand, takes away
-// the file that the volume has once had.
-Status StateFolder::call_witnesses() {
-  const auto do_without = [this](const Error& error) {
-    spdlog::warn("files that are put back in {} may go unnoticed: {}", store_->folder().string(),
-                 error.message);
-  };
-  if (Result<MappedFile> witness = attach_witness(marker())) {
-    store_->set_witness(*std::move(witness));
-  } else {
-    do_without(witness.error());
+// The agent takes a folder that has moved for a deleted one, and frees its slabs.
+Status StateFolder::check_origin() const {
+  TRY_ASSIGN(const StateFile file, StateFile::open(*store_, kOriginFile));
+  if (file.fixed().size() < sizeof(uint64_t)) {
+    return damaged_state(kOriginFile);
   }
-  Result<WitnessFile> file =
-      has_had_witness_ ? WitnessFile::open(*store_) : WitnessFile::open_or_make(*store_);
-  if (!file && has_had_witness_) {
-    return file.error().within("it may have been put back from a copy");
+  const Bytes rest = file.fixed().subspan(sizeof(uint64_t));
+  const Path original = std::string(reinterpret_cast<const char*>(rest.data()), rest.size());
+  if (original != store_->folder()) {
+    return failure("it has been copied or moved from {}, and can be revived only there",
+                   original.string());
   }
-  if (!file) {
-    do_without(file.error());
-    return {};
+  return {};
+}
+
+Status StateFolder::call_witness(bool is_needed) {
+  Result<MappedFile> witness = is_needed ? open_witness(*store_) : open_or_make_witness(*store_);
+  if (!witness && is_needed) {
+    return failure(
+        "it may have been put back from a copy: {}. Delete the folder to begin an empty volume",
+        witness.error().message);
   }
-  if (file->has_been_overwritten() && is_blank(store_->witness())) {
-    return put_back_from_a_copy();
+  if (!witness) {
+    return is_new() ? Status(witness.error()) : Status();
   }
-  store_->set_inner_witness(file->witness());
-  witness_file_ = *std::move(file);
+  store_->set_witness(*std::move(witness), is_needed);
   return {};
 }
 
@@ -192,11 +147,6 @@ Result<Path> StateFolder::link_disk_folder(const Path& disk_directory) {
     disk_directories_.push_back(disk_directory);
   }
   return disk_folder_in(disk_directory);
-}
-
-std::optional<Path> StateFolder::witness_note_in(const Path& disk_directory) const {
-  return witness_file_ ? std::optional(disk_folder_in(disk_directory) / kWitnessNote)
-                       : std::nullopt;
 }
 
 Path StateFolder::refuge() const {
@@ -248,7 +198,6 @@ void StateFolder::erase() {
   std::ignore = store_->write(kUnfinishedFile, {});  // Or a kill now leaves what is refused.
   remove_contents();
   finish();
-  remove_abandoned_witnesses();
   for (const Path& directory : disk_directories_) {
     std::ignore = remove_volume_folder(disk_folder_in(directory));  // Or the agent does.
   }

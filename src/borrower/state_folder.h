@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "borrower/witness_file.h"
 #include "control/messages.h"
 #include "os/mapped_state_store.h"
 
@@ -13,7 +12,8 @@ namespace spillway {
 class StateFolder {
  public:
   // If it holds no volume, one is begun. Fails, and changes nothing, if it holds anything else.
-  static Result<std::unique_ptr<StateFolder>> open(const Path& folder);
+  // See StateStore for `needs_witness`.
+  static Result<std::unique_ptr<StateFolder>> open(const Path& folder, bool needs_witness);
 
   // Empties the folder if a volume has been begun and not finished.
   ~StateFolder();
@@ -31,9 +31,6 @@ class StateFolder {
   // Adds one. Returns the folder there for the volume's slabs, which the agent removes once the
   // marker is gone.
   Result<Path> link_disk_folder(const Path& disk_directory);
-  // The empty file to make there, which tells this folder from a copy that an older program has
-  // left. None if the folder has no witness either.
-  std::optional<Path> witness_note_in(const Path& disk_directory) const;
   // The disk directory for files that have been deleted. It is beside the old one, whose own path
   // the operator may be about to use, as for a link.
   Path refuge() const;
@@ -42,8 +39,6 @@ class StateFolder {
 
   // The disk directory stays as it was, since the slabs do.
   Status save_terms(Terms terms);
-  // From now on no earlier copy of the folder is accepted, even over its own files.
-  Status disown_copies();
   // From now on the next process revives the volume. Its terms must have been saved.
   void finish();
   // Removes everything, on local disk too. Once this has begun, no process revives the volume.
@@ -54,19 +49,17 @@ class StateFolder {
 
   Status begin();
   Status read(const std::vector<std::string>& names);
-  Status check_that_it_is_the_original(bool has_origin) const;
-  Result<Path> read_origin() const;
+  Status write_origin();
+  Status check_origin() const;
   Status read_moves();
-  Status call_witnesses();
+  Status call_witness(bool is_needed);
   void remove_contents();
   void leave_refuge() const;
 
   std::unique_ptr<MappedStateStore> store_;
-  std::optional<WitnessFile> witness_file_;
   std::string marker_name_;
   std::optional<Terms> terms_;
   std::vector<Path> disk_directories_;
-  bool has_had_witness_ = false;  // In an earlier process.
   bool is_unfinished_ = false;
 };
 

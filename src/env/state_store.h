@@ -34,15 +34,15 @@ class StateStore {
   virtual void remove(const std::string& name) = 0;
 
   static constexpr size_t kWitnessSize = 64;
-  // Bytes that are kept apart from the files, so that putting those back does not put these back.
-  // They are zeros at first, and each time in a store that has no such place.
+  // Bytes that no copy of the files has, so that putting those back does not put these back. They
+  // are zeros at first, and each time in a store that has no such place.
   virtual MappedFile witness();
-  // A second one, which whoever has the files has too.
-  virtual MappedFile inner_witness() { return StateStore::witness(); }
+  // Whether files are refused unless the witness vouches for them, or only if it contradicts them.
+  virtual bool needs_witness() const { return false; }
 };
 
 // A store on the heap: for a volume that ends with its process, and for simulated processes.
-class HeapStateStore final : public StateStore {
+class HeapStateStore : public StateStore {
  public:
   Result<std::vector<std::string>> list() const override;
   Status write(const std::string& name, Bytes contents) override;

@@ -78,22 +78,12 @@ Result<MappedFile> MappedStateStore::map(const std::string& name) {
                     {static_cast<std::byte*>(start), static_cast<size_t>(size)}};
 }
 
-Result<struct stat> MappedStateStore::look_at(const std::string& name) const {
+Result<uint64_t> MappedStateStore::inode_of(const std::string& name) const {
   struct stat file {};
   if (::lstat(path_of(name).c_str(), &file) != 0) {
     return errno_failure("look at {}", (folder_ / name).string());
   }
-  return file;
-}
-
-Result<uint64_t> MappedStateStore::inode_of(const std::string& name) const {
-  TRY_ASSIGN(const auto file, look_at(name));
   return file.st_ino;
-}
-
-Result<uint64_t> MappedStateStore::change_time_of(const std::string& name) const {
-  TRY_ASSIGN(const auto file, look_at(name));
-  return static_cast<uint64_t>((file.st_ctim.tv_sec * 1s + file.st_ctim.tv_nsec * 1ns).count());
 }
 
 Result<uint64_t> MappedStateStore::next_inode() {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/stat.h>
-
 #include "env/state_store.h"
 #include "os/file.h"
 
@@ -25,17 +23,17 @@ class MappedStateStore final : public StateStore {
   Status rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   MappedFile witness() override { return witness_; }
-  MappedFile inner_witness() override { return inner_witness_; }
+  bool needs_witness() const override { return needs_witness_; }
 
-  void set_witness(MappedFile witness) { witness_ = std::move(witness); }
-  void set_inner_witness(MappedFile witness) { inner_witness_ = std::move(witness); }
+  void set_witness(MappedFile witness, bool is_needed) {
+    witness_ = std::move(witness);
+    needs_witness_ = is_needed;
+  }
 
   // No copy of a file has its inode, and no later write() gives it the same.
   Result<uint64_t> inode_of(const std::string& name) const;
   // That of the file which the next write() makes.
   Result<uint64_t> next_inode();
-  // Its ctime, in nanoseconds.
-  Result<uint64_t> change_time_of(const std::string& name) const;
 
   // What a process leaves that is killed in write(). The next write() replaces it.
   static constexpr const char* kDraftFile = "draft";
@@ -45,12 +43,11 @@ class MappedStateStore final : public StateStore {
 
   // In the folder that was locked, even if another has taken its place.
   Path path_of(const std::string& name) const { return path_to(lock_) / name; }
-  Result<struct stat> look_at(const std::string& name) const;
 
   const Path folder_;
   const Fd lock_;
   MappedFile witness_ = StateStore::witness();
-  MappedFile inner_witness_ = StateStore::witness();
+  bool needs_witness_ = false;
 };
 
 }  // namespace spillway

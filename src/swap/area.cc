@@ -102,6 +102,7 @@ Status Area::serve(std::promise<Status>& serving) {
              Borrower::start(*loop_, {.agent_socket = settings_.agent_socket,
                                       .name = fmt::format("{}{}", kAreaNamePrefix, number_),
                                       .state_folder = folder::volume_of(number_),
+                                      .state_needs_witness = false,
                                       .has_deadlines = false,
                                       .borrow_share = {commons_.donors, number_},
                                       .disk_share = {commons_.disk, number_}}));

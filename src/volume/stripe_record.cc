@@ -115,13 +115,9 @@ void StripeRecord::vacate(size_t cell) {
 
 void StripeRecord::flip(size_t cell, uint64_t change_of_sum) {
   totals_->checksum.will_add(change_of_sum);
-  for (SetChecksum* all : all_cells_) {
-    all->will_add(change_of_sum * weight_);
-  }
+  all_cells_->will_add(change_of_sum * weight_);
   store_in_order(live_[cell / 64], live_[cell / 64] ^ bit(cell % 64));
-  for (SetChecksum* all : all_cells_) {
-    all->settle();
-  }
+  all_cells_->settle();
   totals_->checksum.settle();
 }
 

@@ -40,9 +40,6 @@ struct StripeDescription {
   uint32_t cell_count() const { return rows * shape.data; }
 };
 
-// The checksum of all a volume's cells, as each witness has it.
-using WitnessedCells = std::array<SetChecksum*, 2>;
-
 // A stripe's file in the volume's state. It is the only copy of what the cells hold, and is sound
 // after every instruction. Cells are numbered column after column.
 class StripeRecord {
@@ -56,9 +53,9 @@ class StripeRecord {
   uint64_t part_in_all_cells() const { return sum_when_opened_ * weight_; }
   // Ends whatever change an earlier process was killed in. It must come before the first change.
   // Later ones are counted in `all_cells` too, which must outlast them.
-  void settle(WitnessedCells all_cells) {
+  void settle(SetChecksum& all_cells) {
     totals_->checksum.settle_on(sum_when_opened_);
-    all_cells_ = all_cells;
+    all_cells_ = &all_cells;
   }
 
   const StripeDescription& description() const { return description_; }
@@ -103,7 +100,7 @@ class StripeRecord {
   StripeDescription description_{};
   uint64_t sum_when_opened_ = 0;
   uint64_t weight_ = 0;  // It tells this stripe's cells from another's.
-  WitnessedCells all_cells_{};
+  SetChecksum* all_cells_ = nullptr;
   // These lie in the file.
   Totals* totals_ = nullptr;
   std::span<uint64_t> live_;

@@ -84,7 +84,7 @@ Result<VolumeState> VolumeState::open(const Environment& env, const VolumeOption
     TRY(StateFile::write(*state.store_, kRootFile, bytes_of(constants), bytes_of(Changing())));
   }
   TRY(state.open_root());
-  TRY(is_new ? state.agree_with_witnesses(0) : state.read_remains(names));
+  TRY(is_new ? state.agree_with_witness(0) : state.read_remains(names));
   return state;
 }
 
@@ -92,47 +92,37 @@ Sealer VolumeState::new_sealer() const {
   return {constants_.seal_key,
           constants_.page_size,
           write_blocks_taken_.get(),
-          {&witnesses_[0]->write_blocks_taken, &witnesses_[1]->write_blocks_taken,
-           &counters().write_blocks_taken}};
+          {&witness_->write_blocks_taken, &counters().write_blocks_taken}};
 }
 
 void VolumeState::raise_epoch() {
   const uint64_t next = counters().epoch.value() + 1;
-  for (Witness* witness : witnesses_) {
-    witness->epoch.raise_to(next);
-  }
+  witness_->epoch.raise_to(next);
   counters().epoch.set(next);
 }
 
-// Files that are ahead of a witness have since been used by a process that did not have it.
+// Files that are ahead of the witness have since been used by a process that did not have it.
 bool VolumeState::Witness::has_seen_all(const Counters& filed) const {
   return is_set != 0 && write_blocks_taken.value() >= filed.write_blocks_taken.value() &&
          epoch.value() >= filed.epoch.value();
 }
 
-Status VolumeState::agree_with_witnesses(uint64_t sum_of_cells) {
-  witness_memory_ = {store_->inner_witness(), store_->witness()};
-  std::ranges::transform(witness_memory_, witnesses_.begin(), [](const MappedFile& memory) {
-    return reinterpret_cast<Witness*>(memory.bytes.data());
-  });
+Status VolumeState::agree_with_witness(uint64_t sum_of_cells) {
+  witness_memory_ = store_->witness();
+  witness_ = reinterpret_cast<Witness*>(witness_memory_.bytes.data());
   Counters& filed = counters();
-  const auto* const judge =
-      std::ranges::find_if(witnesses_, [&](Witness* one) { return one->has_seen_all(filed); });
-  if (judge != witnesses_.end() && !(*judge)->cells.vouches_for(sum_of_cells)) {
+  if (witness_->has_seen_all(filed) ? !witness_->cells.vouches_for(sum_of_cells)
+                                    : store_->needs_witness()) {
     return failure(
-        "its files have been put back from an older copy, and would give stale pages. Delete the "
-        "folder to begin an empty volume");
+        "nothing shows that its files are the latest. They may have been put back from a copy, and "
+        "give stale pages. Delete the folder to begin an empty volume");
   }
-  for (Witness* witness : witnesses_) {
-    witness->cells.settle_on(sum_of_cells);
-    filed.write_blocks_taken.raise_to(witness->write_blocks_taken.value());
-    filed.epoch.raise_to(witness->epoch.value());
-  }
-  for (Witness* witness : witnesses_) {
-    witness->write_blocks_taken.raise_to(filed.write_blocks_taken.value());
-    witness->epoch.raise_to(filed.epoch.value());
-    store_in_order(witness->is_set, 1);
-  }
+  witness_->cells.settle_on(sum_of_cells);
+  filed.write_blocks_taken.raise_to(witness_->write_blocks_taken.value());
+  filed.epoch.raise_to(witness_->epoch.value());
+  witness_->write_blocks_taken.raise_to(filed.write_blocks_taken.value());
+  witness_->epoch.raise_to(filed.epoch.value());
+  store_in_order(witness_->is_set, 1);
   write_blocks_taken_ = std::make_unique<CheckedNumber>(filed.write_blocks_taken.value());
   return {};
 }
@@ -174,10 +164,10 @@ Status VolumeState::read_remains(const std::vector<std::string>& names) {
   if (!changing_->stripes.vouches_for(sum)) {
     return failure("its state lacks a stripe's file, or has one too many");
   }
-  TRY(agree_with_witnesses(sum_of_cells));
+  TRY(agree_with_witness(sum_of_cells));
   changing_->stripes.settle_on(sum);
   for (StripeRecord& stripe : remains_->stripes) {
-    stripe.settle(witnessed_cells());
+    stripe.settle(witness_->cells);
   }
   std::ranges::sort(remains_->stripes, {}, [](const auto& one) { return one.description().index; });
   return {};
@@ -233,7 +223,7 @@ Result<StripeRecord> VolumeState::add_stripe(const StripeDescription& stripe) {
   changing_->stripes.settle();
   Result<StripeRecord> record = StripeRecord::open(*store_, name);
   if (record) {
-    record->settle(witnessed_cells());
+    record->settle(witness_->cells);
   } else {
     remove_stripe(stripe.index);
   }
@@ -250,7 +240,7 @@ Result<StripeRecord> VolumeState::rewrite_stripe(const StripeRecord& old,
   }
   record.set_bad_members(old.damaged_members() & staying, old.missing_members() & staying);
   TRY(store_->rename(kNextStripeFile, stripe_file(stripe.index)));
-  record.settle(witnessed_cells());
+  record.settle(witness_->cells);
   return record;
 }
 

@@ -65,9 +65,9 @@ class VolumeState {
 
   const Constants& constants() const { return constants_; }
   Counters& counters() const { return changing_->counters; }
-  // One that counts in the witnesses too.
+  // One that counts in the witness too.
   Sealer new_sealer() const;
-  // In the witnesses first, or a kill could leave files that pass for newer than those.
+  // In the witness first, or a kill could leave files that pass for newer than it.
   void raise_epoch();
   // None for a new volume, and after the first call.
   std::optional<Remains> take_remains() { return std::exchange(remains_, std::nullopt); }
@@ -102,8 +102,7 @@ class VolumeState {
   static_assert(sizeof(Witness) <= StateStore::kWitnessSize);
 
   Status open_root();
-  Status agree_with_witnesses(uint64_t sum_of_cells);
-  WitnessedCells witnessed_cells() const { return {&witnesses_[0]->cells, &witnesses_[1]->cells}; }
+  Status agree_with_witness(uint64_t sum_of_cells);
   Status read_remains(const std::vector<std::string>& names);
   Status read_donor(const std::string& name);
   Status read_zones();
@@ -114,8 +113,8 @@ class VolumeState {
   StateFile root_;
   Constants constants_{};
   Changing* changing_ = nullptr;  // In the root file.
-  std::array<MappedFile, 2> witness_memory_;
-  std::array<Witness*, 2> witnesses_{};  // The one that is less easily left behind comes first.
+  MappedFile witness_memory_;
+  Witness* witness_ = nullptr;
   // The count that this process goes by, which no write to its files can turn back.
   std::unique_ptr<CheckedNumber> write_blocks_taken_;
   std::optional<Remains> remains_;

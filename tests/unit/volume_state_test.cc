@@ -8,7 +8,7 @@
 #include <sstream>
 
 #include "borrower/state_folder.h"
-#include "control/witness_memory.h"
+#include "borrower/witness_file.h"
 #include "support/checked_volume.h"
 #include "support/state_sample.h"
 #include "volume/disk_member.h"
@@ -66,6 +66,11 @@ class ExhaustibleStore final : public StateStore {
 
  private:
   HeapStateStore store_;
+};
+
+class WaryStore final : public HeapStateStore {
+ public:
+  bool needs_witness() const override { return true; }
 };
 
 class LastingState : public testing::Test {
@@ -178,8 +183,7 @@ TEST_F(LastingState, IsSoundAfterEveryInstruction) {
 
 TEST_F(LastingState, AgreesWithItsWitnessAfterEveryInstruction) {
   const auto store = *MappedStateStore::open(folder_);
-  store->set_witness(*attach_witness(Path(folder_) / "id-0"));
-  remove_abandoned_witnesses();
+  store->set_witness(*open_or_make_witness(*store), /*is_needed=*/false);
   Core core(with(*store), options_);
   Stripe& first = core.add_stripe();
   const auto work = [&] {
@@ -193,7 +197,7 @@ TEST_F(LastingState, AgreesWithItsWitnessAfterEveryInstruction) {
     const Bytes witness = store->witness().bytes;
     if (decltype(last) now{files_of(*store), {witness.begin(), witness.end()}}; now != last) {
       last = std::move(now);
-      HeapStateStore copy;
+      WaryStore copy;
       put_files(copy, last.first);
       std::ranges::copy(witness, copy.witness().bytes.begin());
       EXPECT_TRUE(VolumeState::open(with(copy), options_));
@@ -236,13 +240,18 @@ TEST_F(LastingState, MayHaveBeenUsedByAProcessWithoutItsWitness) {
   other.context.epoch();
   other.commit(other.add_stripe(), 1, 10);
   put_files(store, files_of(store_));
+  WaryStore wary;
+  put_files(wary, files_of(store));
+  std::ranges::copy(store.witness().bytes, wary.witness().bytes.begin());
+  EXPECT_FALSE(VolumeState::open(with(wary), options_));
   EXPECT_TRUE(VolumeState::open(with(store), options_));
 }
 
 TEST_F(LastingState, TheSampleOfVersion1IsRevived) {
   put_files(**MappedStateStore::open(folder_), parse_sample(kVolumeSampleVersion1));
   put_files(**MappedStateStore::open(folder_), parse_sample(kBorrowerSampleVersion1));
-  const auto folder = *StateFolder::open(folder_);
+  EXPECT_FALSE(StateFolder::open(folder_, /*needs_witness=*/true));
+  const auto folder = *StateFolder::open(folder_, /*needs_witness=*/false);
   EXPECT_EQ(folder->marker().filename(), "id-0123456789abcdef");
   EXPECT_EQ(folder->terms().value().secrets, options_.secrets);
   EXPECT_EQ(folder->terms().value().candidates, *options_.candidates);
