@@ -32,7 +32,7 @@ void VolumeFolderCleanup::start_pass() {
 void VolumeFolderCleanup::remove_abandoned() {
   for (const Path& entry : files_in_private_directory(folders_)) {
     const Path folder = folders_ / entry.stem();
-    if (!is_marker_gone(Path(folder) += kMarkerLinkExtension)) {
+    if (!is_volume_folder_abandoned(folder)) {
       continue;
     }
     // A process that is still running can do without its state, but not without these.

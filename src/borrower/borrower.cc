@@ -127,8 +127,12 @@ class EnrolledBorrower final : public Borrower {
     local_disk_.reset();
     TRY_ASSIGN(system_, SystemEnvironment::create(loop_, system));
     if (folder_) {
-      local_disk_.emplace(loop_, system_->disk(), *folder_, options_.name);
-      folder_->is_new() ? local_disk_->follow(system.disk_directory) : local_disk_->find_slabs();
+      local_disk_.emplace(loop_, system_->disk(), *folder_, options_.name, [this] {
+        if (volume_ && !closed_) {
+          volume_->leave_retired_slabs();
+        }
+      });
+      local_disk_->use(system.disk_directory);
     }
     set_disk_limit(system.disk_limit);
     return {};
@@ -142,7 +146,7 @@ class EnrolledBorrower final : public Borrower {
   // The directory may be another, even at the same path. The new lock is held before the old ends.
   void follow_disk(const Path& directory) {
     if (local_disk_ && std::exchange(has_new_agent_, false)) {
-      local_disk_->follow(directory);
+      local_disk_->use(directory);
       take_disk_lock(directory);
     }
   }
@@ -324,8 +328,9 @@ class EnrolledBorrower final : public Borrower {
   // Before the volume, so that they are held for longer. An old record may name an old one.
   std::vector<Fd> life_locks_;
   std::optional<LastingLocks> disk_lock_;
+  std::optional<LocalDisk>
+      local_disk_;  // Only with a folder. The disk's workers need it to the end.
   std::unique_ptr<SystemEnvironment> system_;
-  std::optional<LocalDisk> local_disk_;  // Only with a folder.
   std::unique_ptr<Volume> volume_;
   Enrolment enrolment_;
   std::optional<ControlChannel> channel_;

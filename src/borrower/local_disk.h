@@ -8,39 +8,44 @@
 
 namespace spillway {
 
-// Keeps a volume's slabs on local disk in the agent's `disk_directory`, where the volume's next
-// process will look for them, also when that setting changes. Its references must outlive it.
+// Keeps a volume's slabs on local disk where its next process will find them. No file ever moves.
+// Each `disk_directory` that an agent names gets a pinned folder for new slabs, and an earlier
+// folder is unpinned once the volume has emptied it. Its references must outlive it.
 class LocalDisk {
  public:
-  LocalDisk(EventLoop& loop, DirectDisk& disk, StateFolder& state, std::string name);
+  LocalDisk(EventLoop& loop, DirectDisk& disk, StateFolder& state, std::string name,
+            std::function<void()> on_folder_chosen);
 
-  // For a revival, before the rest. Slabs that are not where they were are waited for until the
-  // agent has said where its directory is now.
-  void find_slabs();
-  // Call it with what each agent says.
-  void follow(const Path& disk_directory);
+  // Call it at once, which takes up an earlier process's slabs, and then with what each agent says.
+  void use(const Path& disk_directory);
   void set_limit(uint64_t limit);
 
  private:
   void advance();
-  Status start_move(const Path& disk_directory);
-  void end_move(const Status& outcome);
-  void rescue_deleted_files();
+  Status take_up_folders();
+  Result<size_t> choose_folder();
+  Status add_folder(const Path& folder);
+  void release_empty_folders();
+  Status release_folder(size_t index);
+  std::function<void()> pinning_of(const Fd& folder) const;
 
   EventLoop& loop_;
   DirectDisk& disk_;
   StateFolder& state_;
   const std::string name_;
-  std::vector<Path> route_;  // The directories that the slabs have yet to be taken to, in turn.
-  Path agents_directory_;    // Empty until an agent has spoken.
-  bool has_folder_ = false;
+  const std::function<void()> on_folder_chosen_;
+  Path directory_;
+  bool has_taken_up_;
+  // One for each of the state's folders, closed if that is missing. They hold the locks, and are
+  // the way to the files, which no rename can cut.
+  std::vector<Fd> folders_;
+  std::optional<size_t> chosen_;  // The one for new slabs.
+  bool is_moving_ = false;        // The log has yet to say that a move is over.
   uint64_t limit_ = 0;
   std::string last_complaint_;
-  std::shared_ptr<LocalDisk*> latest_move_;  // The ends of the others are ignored.
   std::unique_ptr<Timer> retry_;
-  std::unique_ptr<Timer> deletion_check_;
-  std::shared_ptr<Instant> next_rescue_at_ = std::make_shared<Instant>();
-  Worker note_writer_{"disk"};  // Its own, or a frozen file system would hold up reads behind it.
+  std::unique_ptr<Timer> release_check_;
+  Worker pinner_{"disk"};  // Its own, or a frozen file system would hold up reads behind it.
 };
 
 }  // namespace spillway

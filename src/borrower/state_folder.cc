@@ -1,10 +1,7 @@
 #include "borrower/state_folder.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 
-#include "base/text.h"
 #include "borrower/witness_file.h"
 #include "control/lasting_volumes.h"
 #include "os/system_random.h"
@@ -18,10 +15,7 @@ constexpr const char* kUnfinishedFile = "unfinished";
 constexpr const char* kTermsFile = "terms";
 // It holds its own inode, and then the folder's path.
 constexpr const char* kOriginFile = "origin";
-// The disk directories that have followed that of the terms, each ended by a zero byte.
-constexpr const char* kMovesFile = "moves";
 constexpr std::string_view kMarkerPrefix = "id-";
-constexpr const char* kRefugeSuffix = ".rescued";
 
 }  // namespace
 
@@ -65,8 +59,8 @@ Status StateFolder::read(const std::vector<std::string>& names) {
     return failure("its marker has been deleted, so the agent may have freed its slabs");
   }
   marker_name_ = *marker;
-  disk_directories_ = {terms_->system.disk_directory};
-  TRY(std::ranges::count(names, kMovesFile) != 0 ? read_moves() : Status());
+  const Path first = volume_folders_in(terms_->system.disk_directory) / marker_name_;
+  TRY_ASSIGN(disk_folders_, read_disk_folders(*store_, first));
   TRY(std::ranges::count(names, kOriginFile) != 0 ? check_origin() : Status());
   if (std::error_code unknown;
       std::filesystem::exists(deaths_in(terms_->system.disk_directory) / marker_name_, unknown)) {
@@ -113,76 +107,16 @@ Status StateFolder::call_witness(bool is_needed) {
   return {};
 }
 
-Status StateFolder::read_moves() {
-  TRY_ASSIGN(const StateFile file, StateFile::open(*store_, kMovesFile));
-  const std::string_view text(reinterpret_cast<const char*>(file.fixed().data()),
-                              file.fixed().size());
-  std::ranges::copy(split(text, '\0'), std::back_inserter(disk_directories_));
-  return {};
-}
-
-Path StateFolder::disk_folder_in(const Path& disk_directory) const {
-  return volume_folders_in(disk_directory) / marker_name_;
-}
-
-bool StateFolder::has_disk_folder_in(const Path& disk_directory) const {
-  return ::access(disk_folder_in(disk_directory).c_str(), F_OK) == 0;
-}
-
-Result<Path> StateFolder::link_disk_folder(const Path& disk_directory) {
-  TRY(store_->check_that_it_is_alone());
-  TRY(make_private_directory(volume_folders_in(disk_directory)));
-  const Path link = disk_folder_in(disk_directory) += kMarkerLinkExtension;
-  // It looks first, since even a call that fails would wait for a frozen file system.
-  if (is_marker_gone(link) && ::symlink(marker().c_str(), link.c_str()) != 0 && errno != EEXIST) {
-    return errno_failure("create {}", link.string());
-  }
-  if (std::ranges::count(disk_directories_, disk_directory) == 0) {
-    std::string moves;
-    for (const Path& earlier : std::span(disk_directories_).subspan(1)) {
-      moves += earlier.string() + '\0';
-    }
-    moves += disk_directory.string() + '\0';
-    TRY(StateFile::write(*store_, kMovesFile, std::as_bytes(std::span(moves))));
-    disk_directories_.push_back(disk_directory);
-  }
-  return disk_folder_in(disk_directory);
-}
-
-Path StateFolder::refuge() const {
-  return (disk_directories_.front() / "").parent_path() += kRefugeSuffix;
-}
-
-// No agent tidies up there. The last volume to leave removes it.
-void StateFolder::leave_refuge() const {
-  const Path directory = refuge();
-  if (std::ranges::count(disk_directories_, directory) == 0) {
-    return;
-  }
-  std::ignore = remove_volume_folder(disk_folder_in(directory));
-  ::rmdir(volume_folders_in(directory).c_str());
-  ::rmdir(directory.c_str());
-}
-
-Status StateFolder::settle_in(const Path& disk_directory) {
-  if (disk_directories_.size() == 1) {
-    return {};
-  }
-  terms_->system.disk_directory = disk_directory;
-  TRY(save_terms(*terms_));
-  store_->remove(kMovesFile);
-  if (disk_directory != refuge()) {
-    leave_refuge();
-  }
-  disk_directories_ = {disk_directory};
+Status StateFolder::save_disk_folders(std::vector<DiskFolder> folders) {
+  TRY(write_disk_folders(*store_, folders));
+  disk_folders_ = std::move(folders);
   return {};
 }
 
 Status StateFolder::save_terms(Terms terms) {
-  if (terms_) {
-    terms.system.disk_directory = terms_->system.disk_directory;
-  } else {
-    disk_directories_ = {terms.system.disk_directory};
+  // Until the folders have been listed, only the old terms say where they are.
+  if (terms_ && terms_->system.disk_directory != terms.system.disk_directory) {
+    TRY(save_disk_folders(disk_folders_));
   }
   const std::string line = encode_message(terms);
   terms_ = std::move(terms);
@@ -198,10 +132,11 @@ void StateFolder::erase() {
   std::ignore = store_->write(kUnfinishedFile, {});  // Or a kill now leaves what is refused.
   remove_contents();
   finish();
-  for (const Path& directory : disk_directories_) {
-    std::ignore = remove_volume_folder(disk_folder_in(directory));  // Or the agent does.
+  for (const auto& [path, handle] : disk_folders_) {
+    if (const Result<Fd> folder = find_folder(path, handle)) {
+      std::ignore = remove_volume_folder(present_path_of(*folder));  // Or the agent does.
+    }
   }
-  leave_refuge();
 }
 
 void StateFolder::remove_contents() {

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "borrower/disk_folders.h"
 #include "control/messages.h"
 #include "os/mapped_state_store.h"
 
@@ -24,20 +25,12 @@ class StateFolder {
   // None unless the folder holds a volume.
   const std::optional<Terms>& terms() const { return terms_; }
 
-  // Those in which the volume may have slabs, the oldest first. There are several during a move.
-  const std::vector<Path>& disk_directories() const { return disk_directories_; }
-  Path disk_folder_in(const Path& disk_directory) const;
-  bool has_disk_folder_in(const Path& disk_directory) const;
-  // Adds one. Returns the folder there for the volume's slabs, which the agent removes once the
-  // marker is gone.
-  Result<Path> link_disk_folder(const Path& disk_directory);
-  // The disk directory for files that have been deleted. It is beside the old one, whose own path
-  // the operator may be about to use, as for a link.
-  Path refuge() const;
-  // All the slabs are now in this one.
-  Status settle_in(const Path& disk_directory);
+  // Fails with EWOULDBLOCK for as long as an earlier process's writes to a disk may still land.
+  Status check_that_it_is_alone() const { return store_->check_that_it_is_alone(); }
+  // The oldest first.
+  const std::vector<DiskFolder>& disk_folders() const { return disk_folders_; }
+  Status save_disk_folders(std::vector<DiskFolder> folders);
 
-  // The disk directory stays as it was, since the slabs do.
   Status save_terms(Terms terms);
   // From now on the next process revives the volume. Its terms must have been saved.
   void finish();
@@ -51,15 +44,13 @@ class StateFolder {
   Status read(const std::vector<std::string>& names);
   Status write_origin();
   Status check_origin() const;
-  Status read_moves();
   Status call_witness(bool is_needed);
   void remove_contents();
-  void leave_refuge() const;
 
   std::unique_ptr<MappedStateStore> store_;
   std::string marker_name_;
   std::optional<Terms> terms_;
-  std::vector<Path> disk_directories_;
+  std::vector<DiskFolder> disk_folders_;
   bool is_unfinished_ = false;
 };
 

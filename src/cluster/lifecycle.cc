@@ -7,6 +7,7 @@
 #include "cluster/daemon.h"
 #include "cluster/orphans.h"
 #include "control/client.h"
+#include "control/lasting_volumes.h"
 #include "membership/serf_client.h"
 #include "os/limits.h"
 #include "os/pid_file.h"
@@ -166,7 +167,11 @@ Status stop_cluster(const Path& directory) {
     return failure("some agents in {} would not stop; are they yours?", directory.string());
   }
   remove_shared_tables(directory);
-  return turn_off_swap_of(directory, {});  // A container may have started meanwhile.
+  TRY(turn_off_swap_of(directory, {}));  // A container may have started meanwhile.
+  for (const HostFiles& host : hosts.value_or({})) {
+    unpin_idle_volume_folders(host.directory / "disk");
+  }
+  return {};
 }
 
 }  // namespace spillway

@@ -67,6 +67,9 @@ class DiskSlab {
 
   // Makes a lasting slab an ordinary one, which no later process will find.
   virtual void erase() = 0;
+
+  // Whether new slabs now go to another disk, so that this one should be emptied.
+  virtual bool is_retired() const { return false; }
 };
 
 // A lasting slab that an earlier process has left. Its contents may be old or damaged.
@@ -90,10 +93,6 @@ class Disk {
   virtual uint64_t loading_bytes() const { return 0; }
   // Call it when that is zero, and before allocating a lasting slab. It gives each only once.
   virtual std::vector<KeptSlab> take_kept() = 0;
-  // Whether more may yet be found, in another folder. No lasting slab may be allocated until the
-  // search has ended, by itself or by the second call.
-  virtual bool is_searching() const { return false; }
-  virtual void end_search() {}
   // Of the erased slabs that a later process would still find, if this one died now.
   virtual uint64_t erasing_bytes() const { return 0; }
   // Whether there are any such, or any that could not be erased.

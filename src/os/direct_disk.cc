@@ -74,9 +74,11 @@ class DirectDisk::Slab final : public DiskSlab {
       area_->gather_into(header_.spare_position, std::exchange(header_.slots, {}));
       is_gathering_ = true;
     }
+    ++lane_.slabs;
   }
 
   ~Slab() override {
+    --lane_.slabs;
     *wanted_ = false;
     Slab::abandon_saves();
     if (header_.label.empty()) {
@@ -100,7 +102,7 @@ class DirectDisk::Slab final : public DiskSlab {
   }
 
   void erase() override {
-    if (!std::exchange(header_.label, {}).empty()) {
+    if (!std::exchange(header_.label, {}).empty() && !is_retired()) {
       disk_.erasing_ += file_.slab_size();
       lane_.worker.add_task([&disk = disk_, &file = file_, position = header_.position] {
         if (!file.erase_header(position)) {
@@ -171,6 +173,11 @@ class DirectDisk::Slab final : public DiskSlab {
     }
   }
 
+  bool is_retired() const override {
+    return std::ranges::none_of(disk_.current_->lanes,
+                                [this](const Lane& lane) { return &lane == &lane_; });
+  }
+
  private:
   using Work = std::function<Status()>;
   using Flag = std::shared_ptr<std::atomic<bool>>;
@@ -183,6 +190,9 @@ class DirectDisk::Slab final : public DiskSlab {
   // can wait for ever, and the room is taken until then.
   void give_back(uint64_t position) {
     disk_.allocated_ -= file_.slab_size();
+    if (is_retired()) {
+      return;
+    }
     const bool can_wait =
         disk_.releases_put_off_ <
         std::min(kMaxReleasesPutOff, disk_.limit_ / kPutOffDivisor / file_.slab_size());
@@ -222,11 +232,15 @@ class DirectDisk::Slab final : public DiskSlab {
 };
 
 DirectDisk::DirectDisk(EventLoop& loop, Path directory, uint64_t limit)
-    : loop_(loop), directory_(std::move(directory)), limit_(limit) {
-  for (Lane& lane : lanes_) {
-    lane.idle_timer = loop.new_timer(
+    : loop_(loop), directory_(std::move(directory)), limit_(limit), current_(&add_folder()) {}
+
+DirectDisk::Folder& DirectDisk::add_folder() {
+  Folder& folder = folders_.emplace_back();
+  for (Lane& lane : folder.lanes) {
+    lane.idle_timer = loop_.new_timer(
         [&worker = lane.worker] { worker.add_chore([] { drop_pages(disk_buffer()); }); });
   }
+  return folder;
 }
 
 DirectDisk::~DirectDisk() {
@@ -234,94 +248,52 @@ DirectDisk::~DirectDisk() {
 }
 
 Status DirectDisk::keep_in(const Path& folder) {
-  TRY(claim(folder, kLockPatience));
-  load_files();
-  return {};
-}
-
-Status DirectDisk::claim(const Path& folder, Duration patience) {
   TRY(make_private_directory(folder));
-  const auto locks_it = [&](const Fd& lock) {
-    std::error_code unknown;
-    return std::filesystem::equivalent(folder, path_to(lock), unknown);
-  };
-  if (std::ranges::none_of(folder_locks_, locks_it)) {
-    TRY_ASSIGN(Fd lock, lock_folder(folder, patience));
-    folder_locks_.push_back(std::move(lock));
-  }
-  lasting_folder_ = folder;
+  TRY_ASSIGN(folder_lock_, lock_folder(folder, kLockPatience));
+  current_ = &folder_at(folder);
+  load_files(files_in_private_directory(folder));
   return {};
 }
 
-Status DirectDisk::move_to(const Path& folder, std::function<void(Status)> done) {
-  TRY(claim(folder, 0s));
-  directory_ = folder;
-  struct Move {
-    std::function<void(Status)> done;
-    size_t parts_left = 1;
-    Status outcome;
+void DirectDisk::set_lasting_folder(const Path& folder, const Path& name_for_messages) {
+  current_ = &folder_at(folder);
+  directory_ = name_for_messages;
+}
+
+DirectDisk::Folder& DirectDisk::folder_at(const Path& path) {
+  const auto found = std::ranges::find_if(
+      folders_, [&](const Folder& one) { return one.path == path || one.path.empty(); });
+  Folder& folder = found == folders_.end() ? add_folder() : *found;
+  folder.path = path;
+  return folder;
+}
+
+bool DirectDisk::may_have_slabs_in(const Path& folder) {
+  const auto has_slabs = [&](const Folder& one) {
+    return one.path == folder && std::ranges::any_of(one.lanes, &Lane::slabs);
   };
-  const auto move = std::make_shared<Move>(Move{std::move(done)});
-  latest_move_ = move;
-  const auto end_part = [&loop = loop_, move](const Status& outcome) {
-    loop.post([move, outcome] {
-      move->outcome = move->outcome ? outcome : move->outcome;
-      if (--move->parts_left == 0) {
-        move->done(move->outcome);
-      }
-    });
-  };
-  for (Lane& lane : lanes_) {
-    for (auto& entry : lane.files) {
-      if (const auto [size, lasting] = entry.first; lasting) {
-        ++move->parts_left;
-        lane.worker.add_task(
-            [&file = entry.second, folder, end_part] { end_part(file.move_to(folder)); });
-      }
-    }
-  }
-  end_part({});
-  if (is_searching_) {
-    load_files();
-  }
-  return {};
+  const bool is_loading = loading_bytes() != 0;
+  const std::lock_guard lock(mutex_);
+  return is_loading || !found_.empty() || std::ranges::any_of(folders_, has_slabs);
 }
 
-bool DirectDisk::has_deleted_files() const {
-  return latest_move_.expired() && std::ranges::any_of(lanes_, [](const Lane& lane) {
-           return std::ranges::any_of(lane.files,
-                                      [](const auto& one) { return one.second.is_deleted(); });
-         });
-}
-
-// A search that has yet to be shown a folder cannot tell how much there is.
-uint64_t DirectDisk::loading_bytes() const {
-  return is_searching_ && lasting_folder_.empty() ? kPageSize : loading_.load();
-}
-
-bool DirectDisk::has_moved_on(const Path& file) const {
-  return std::ranges::any_of(searched_folders_, [&](const Path& folder) {
-    return folder != lasting_folder_ &&
-           SlabFile::arrival_of(folder / file.filename()) > SlabFile::arrival_of(file);
-  });
-}
-
-void DirectDisk::load_files() {
-  for (const Path& path : files_in_private_directory(lasting_folder_)) {
+void DirectDisk::load_files(std::span<const Path> files) {
+  awaits_files_ = false;
+  for (const Path& path : files) {
     uint32_t size = 0;
     size_t lane = 0;
     char dot = 0;
     std::istringstream(path.filename()) >> size >> dot >> lane;
-    if (size != 0 && size % kPageSize == 0 && lane < lanes_.size() &&
-        path.filename() == lasting_file_name(size, lane) &&
-        !lanes_[lane].files.contains({size, true}) && !has_moved_on(path)) {
+    if (size != 0 && size % kPageSize == 0 && lane < kLanes &&
+        path.filename() == lasting_file_name(size, lane)) {
       std::error_code unknown;
       const uint64_t found_bytes = std::filesystem::file_size(path, unknown);
       const uint64_t bytes = unknown ? size : std::max<uint64_t>(found_bytes, size);
       loading_ += bytes;
-      SlabFile& file = file_for(lane, size, /*lasting=*/true);
-      lanes_[lane].worker.add_task([this, lane, &file, bytes] {
-        load(lanes_[lane], file);
+      Folder& folder = folder_at(path.parent_path());
+      SlabFile& file = file_for(folder, lane, size, /*lasting=*/true);
+      folder.lanes[lane].worker.add_task([this, &own = folder.lanes[lane], &file, bytes] {
+        load(own, file);
         loading_ -= bytes;
       });
     }
@@ -358,10 +330,10 @@ std::vector<KeptSlab> DirectDisk::take_kept() {
   return kept;
 }
 
-SlabFile& DirectDisk::file_for(size_t lane, uint64_t size, bool lasting) {
-  return lanes_[lane]
+SlabFile& DirectDisk::file_for(Folder& folder, size_t lane, uint64_t size, bool lasting) {
+  return folder.lanes[lane]
       .files
-      .try_emplace({size, lasting}, lasting ? lasting_folder_ : directory_,
+      .try_emplace({size, lasting}, lasting ? folder.path : directory_,
                    lasting ? lasting_file_name(size, lane) : "", size)
       .first->second;
 }
@@ -378,7 +350,7 @@ Result<std::unique_ptr<DiskSlab>> DirectDisk::allocate_probe(uint64_t size) {
 }
 
 Result<std::unique_ptr<DiskSlab>> DirectDisk::allocate_lasting(uint64_t size, Bytes label) {
-  return allocate(size, lasting_folder_.empty() ? Bytes() : label);
+  return allocate(size, current_->path.empty() ? Bytes() : label);
 }
 
 Result<std::unique_ptr<DiskSlab>> DirectDisk::allocate(uint64_t size, Bytes label) {
@@ -390,9 +362,9 @@ Result<std::unique_ptr<DiskSlab>> DirectDisk::allocate(uint64_t size, Bytes labe
                                      directory_.string())};
   }
   for (size_t tries = 1; true; ++tries) {
-    const size_t index = next_lane_++ % lanes_.size();
-    Lane& lane = lanes_[index];
-    SlabFile& file = file_for(index, size, !label.empty());
+    const size_t index = next_lane_++ % kLanes;
+    Lane& lane = current_->lanes[index];
+    SlabFile& file = file_for(*current_, index, size, !label.empty());
     TRY(file.reserve_descriptor());
     TRY(check_for_open_failure(lane, file));
     const uint64_t room = room_for(file);
@@ -407,7 +379,7 @@ Result<std::unique_ptr<DiskSlab>> DirectDisk::allocate(uint64_t size, Bytes labe
       slab->prepare();
       return slab;
     }
-    if (tries == lanes_.size()) {
+    if (tries == kLanes) {
       return position.error();
     }
   }

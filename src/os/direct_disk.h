@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <list>
 #include <map>
 #include <mutex>
 #include <vector>
@@ -25,25 +26,21 @@ class DirectDisk final : public Disk {
   // there. Call it first, if at all. It fails if another process is using the folder.
   Status keep_in(const Path& folder);
 
-  // In place of keep_in(), for a folder that may change. Each call takes the lasting files to this
-  // one, and then calls `done`, unless it fails at once: with EWOULDBLOCK if the folder is in use.
-  Status move_to(const Path& folder, std::function<void(Status)> done);
-  // Whether a lasting file has been deleted, and no move is under way that would give it a name.
-  bool has_deleted_files() const;
-  // Until end_search(), move_to() also reads the files that an earlier process has left there,
-  // but for those that it has since moved to another of these folders.
-  void start_search(std::vector<Path> folders) {
-    is_searching_ = true;
-    searched_folders_ = std::move(folders);
-  }
-  bool is_searching() const override { return is_searching_; }
-  void end_search() override { is_searching_ = false; }
+  // These three are in place of keep_in(), for an owner that locks the folders itself. After the
+  // first, the disk counts as loading until the second has been given an earlier process's files.
+  void await_files() { awaits_files_ = true; }
+  void load_files(std::span<const Path> files);
+  // For new slabs. Those in other folders are retired, and their files stay as they are when
+  // they are erased, since that disk may take no writes.
+  void set_lasting_folder(const Path& folder, const Path& name_for_messages);
+  // True also while files are being loaded.
+  bool may_have_slabs_in(const Path& folder);
 
   Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size) override;
   Result<std::unique_ptr<DiskSlab>> allocate_probe(uint64_t size) override;
   Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) override;
   std::vector<KeptSlab> take_kept() override;
-  uint64_t loading_bytes() const override;
+  uint64_t loading_bytes() const override { return awaits_files_ ? kPageSize : loading_.load(); }
   uint64_t erasing_bytes() const override { return erasing_; }
   bool may_bring_back_erased() const override { return erasing_ != 0 || erasure_failed_; }
   size_t releases_queued() const override { return releases_queued_; }
@@ -61,8 +58,17 @@ class DirectDisk final : public Disk {
   // in a shared one every lease and release would stop every worker.
   struct Lane {
     std::map<std::pair<uint64_t, bool>, SlabFile> files;  // By slab size, and whether they last.
+    size_t slabs = 0;
     Worker worker{"disk"};
     std::unique_ptr<Timer> idle_timer;  // Has the worker free its buffer.
+  };
+
+  static constexpr size_t kLanes = 8;
+
+  // Each has its own workers, so that a volume can leave a disk that hangs for another.
+  struct Folder {
+    Path path;  // Empty if no slab is to last.
+    std::array<Lane, kLanes> lanes;
   };
 
   struct Found {
@@ -72,10 +78,9 @@ class DirectDisk final : public Disk {
   };
 
   Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size, Bytes label);
-  SlabFile& file_for(size_t lane, uint64_t size, bool lasting);
-  Status claim(const Path& folder, Duration patience);
-  void load_files();
-  bool has_moved_on(const Path& file) const;
+  Folder& add_folder();
+  Folder& folder_at(const Path& path);
+  SlabFile& file_for(Folder& folder, size_t lane, uint64_t size, bool lasting);
   void load(Lane& lane, SlabFile& file);  // On its worker.
   Status check_for_open_failure(Lane& lane, SlabFile& file);
   Status open(SlabFile& file);                    // On its worker.
@@ -86,11 +91,8 @@ class DirectDisk final : public Disk {
 
   EventLoop& loop_;
   Path directory_;
-  Path lasting_folder_;
-  std::vector<Fd> folder_locks_;
-  std::weak_ptr<void> latest_move_;
-  bool is_searching_ = false;
-  std::vector<Path> searched_folders_;
+  Fd folder_lock_;
+  bool awaits_files_ = false;
   uint64_t limit_;
   uint64_t allocated_ = 0;
   uint64_t most_room_ = 0;                // That the file system has been seen to have.
@@ -108,7 +110,8 @@ class DirectDisk final : public Disk {
   std::atomic<bool> is_trying_to_open_ = false;
 
   size_t next_lane_ = 0;
-  std::array<Lane, 8> lanes_;
+  std::list<Folder> folders_;
+  Folder* current_;  // For new slabs.
 };
 
 }  // namespace spillway

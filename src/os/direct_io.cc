@@ -139,24 +139,6 @@ Status write_at(int file, uint64_t position, Bytes data) {
   return {};
 }
 
-Status copy_sparse_file(int from, int to, uint64_t size) {
-  for (uint64_t position = 0; position < size;) {
-    const off_t start = ::lseek(from, static_cast<off_t>(position), SEEK_DATA);
-    if (start < 0 && errno == ENXIO) {
-      break;
-    }
-    if (start < 0) {
-      return errno_failure("seek");
-    }
-    position = start - start % kPageSize;
-    const MutableBytes part = disk_buffer().first(std::min(kDiskBufferSize, size - position));
-    TRY(read_at(from, position, part));
-    TRY(write_at(to, position, part));
-    position += part.size();
-  }
-  return ::ftruncate(to, static_cast<off_t>(size)) == 0 ? Status() : errno_failure("grow a file");
-}
-
 Status write_at_once(int file, std::vector<Transfer> writes) {
   if (writes.size() > 1) {
     own_transfer_queue().try_all(file, IOCB_CMD_PWRITE, writes);

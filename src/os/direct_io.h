@@ -19,8 +19,6 @@ MutableBytes disk_buffer();
 
 Status read_at(int file, uint64_t position, MutableBytes data);
 Status write_at(int file, uint64_t position, Bytes data);
-// Into an empty file. Holes stay holes.
-Status copy_sparse_file(int from, int to, uint64_t size);
 
 struct Transfer {
   uint64_t position;

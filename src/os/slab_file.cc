@@ -6,15 +6,13 @@
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <csignal>
 #include <cstring>
 #include <set>
 
-#include "base/clock.h"
-#include "base/text.h"
+#include "base/size.h"
 #include "os/direct_io.h"
 #include "os/slab_area.h"
 
@@ -22,9 +20,6 @@ namespace spillway {
 namespace {
 
 constexpr std::array<char, 8> kHeaderMagic = {'s', 'p', 'w', 's', 'l', 'a', 'b', '1'};
-
-// A note beside a file that has been moved: its path, which no copy of the two has, and the time.
-constexpr const char* kArrivalSuffix = ".arrival";
 
 // The first page of a header. The slots follow in the next.
 struct FirstPage {
@@ -65,12 +60,6 @@ bool is_open_elsewhere(const Fd& file) {
   return false;
 }
 
-Status note_arrival(const Path& file) {
-  return replace_file(
-      Path(file) += kArrivalSuffix,
-      fmt::format("{}\n{}", file.string(), monotonic_now().time_since_epoch().count()));
-}
-
 uint64_t header_size_for(uint64_t slots) {
   return kPageSize + round_up(slots * sizeof(uint16_t), kPageSize);
 }
@@ -92,7 +81,7 @@ Status SlabFile::reserve_descriptor() {
     file_.reset(::eventfd(0, EFD_CLOEXEC));  // It keeps a number until the worker has the file.
   }
   if (!file_) {
-    return errno_failure("open a file in {}", where());
+    return errno_failure("open a file in {}", directory_.string());
   }
   return {};
 }
@@ -106,17 +95,10 @@ Result<uint64_t> SlabFile::take_position() {
   if (rlimit most{};
       ::getrlimit(RLIMIT_FSIZE, &most) == 0 && offset_of(end_) + stride() > most.rlim_cur) {
     return Error{ENOSPC, fmt::format("the files in {} have reached `ulimit -f`, which is {}",
-                                     where(), format_size(most.rlim_cur))};
+                                     directory_.string(), format_size(most.rlim_cur))};
   }
   end_ += stride();
   return end_ - slab_size_;
-}
-
-bool SlabFile::is_deleted() const {
-  struct statx found {};
-  return is_open_ && !name_.empty() &&
-         ::statx(file_.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK, &found) == 0 &&
-         (found.stx_mask & STATX_NLINK) != 0 && found.stx_nlink == 0;
 }
 
 Status SlabFile::open() {
@@ -182,56 +164,6 @@ Status SlabFile::make_writable() {
     is_read_only_ = false;
   }
   return {};
-}
-
-std::string SlabFile::where() const {
-  const std::lock_guard lock(mutex_);
-  return directory_;
-}
-
-bool SlabFile::is_at(const Path& path) const {
-  std::error_code absent;
-  return std::filesystem::equivalent(path, path_to(file_), absent);
-}
-
-uint64_t SlabFile::arrival_of(const Path& file) {
-  const std::string note = read_file(Path(file) += kArrivalSuffix).value_or("");
-  const std::string path = file.string() + '\n';
-  return note.starts_with(path) && ::access(file.c_str(), F_OK) == 0
-             ? to_number(note.substr(path.size()))
-             : 0;
-}
-
-// A copy that somebody else has made lacks what was written since.
-Status SlabFile::move_to(const Path& directory) {
-  const Path from = directory_ / name_;
-  const Path to = directory / name_;
-  if (is_open_ && !is_at(to) && (!is_at(from) || ::rename(from.c_str(), to.c_str()) != 0)) {
-    const Path draft = Path(to) += ".new";
-    if (const Status copied = copy_to(draft, to); !copied) {
-      ::unlink(draft.c_str());
-      return copied.error().within(
-          fmt::format("cannot move {} to {}", from.string(), directory.string()));
-    }
-  } else if (is_open_ && directory != directory_) {
-    TRY(note_arrival(to));
-  }
-  const std::lock_guard lock(mutex_);
-  directory_ = directory;
-  return {};
-}
-
-Status SlabFile::copy_to(const Path& draft, const Path& path) {
-  TRY_ASSIGN(Fd copy, open_file(draft, O_RDWR | O_CREAT | O_TRUNC | O_NOFOLLOW, 0600));
-  avoid_copy_on_write(copy);
-  ::fcntl(copy.get(), F_SETFL, O_DIRECT);
-  TRY(copy_sparse_file(file_.get(), copy.get(), file_size_));
-  if (::rename(draft.c_str(), path.c_str()) != 0) {
-    return errno_failure("rename");
-  }
-  TRY(note_arrival(path));
-  is_read_only_ = false;
-  return adopt(std::move(copy));
 }
 
 Status SlabFile::prepare(uint64_t position) {

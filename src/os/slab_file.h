@@ -37,8 +37,6 @@ class SlabFile {
   // The same for as long as this object lasts. It is of use once a place has been prepared.
   int descriptor() const { return file_.get(); }
   bool is_open() const { return is_open_; }
-  // It should have a name, and has none left.
-  bool is_deleted() const;
   uint64_t slab_size() const { return slab_size_; }
 
   // A named file that is there already keeps its places, unread, for the next process.
@@ -53,12 +51,6 @@ class SlabFile {
   // Once nothing more can be written there.
   void give_back(uint64_t position);
 
-  // From now on a named file has its name in this directory, whatever has become of the old one.
-  // It is copied if need be, and the old file then stays, since its disk may hang or have failed.
-  Status move_to(const Path& directory);
-  // Of a file's copies, the one that it was last moved to has the highest. Zero for any other file.
-  static uint64_t arrival_of(const Path& file);
-
   // Opens a file that an earlier process has left, before any other call. Returns its sound
   // headers, and adds to `unused` the places that must be given back before they can be taken.
   Result<std::vector<Header>> load(std::vector<uint64_t>& unused);
@@ -67,13 +59,10 @@ class SlabFile {
   Status open_behind_unread_places();
   Status adopt(Fd file);
   Status make_writable();
-  bool is_at(const Path& path) const;
-  Status copy_to(const Path& draft, const Path& path);
-  std::string where() const;  // The directory, for any thread.
   Result<std::optional<Header>> read_header(uint64_t position) const;
   uint64_t stride() const { return header_size_ + slab_size_; }
 
-  Path directory_;  // The worker changes it under the mutex.
+  const Path directory_;
   const std::string name_;
   const uint64_t slab_size_;
   const uint64_t header_size_;
@@ -84,7 +73,7 @@ class SlabFile {
   uint64_t file_size_ = 0;     // The worker's.
   bool is_read_only_ = false;  // The same.
 
-  mutable std::mutex mutex_;
+  std::mutex mutex_;
   std::vector<uint64_t> free_;  // Guarded by the mutex.
 };
 

@@ -40,6 +40,13 @@ void DiskMember::end_wait(std::unique_ptr<DiskSlab> disk) {
   note_answer();
   disk_ = std::move(disk);
   standing = disk_ ? Standing::kLent : Standing::kGone;
+  leave_if_retired();
+}
+
+void DiskMember::leave_if_retired() {
+  if (disk_ && disk_->is_retired()) {
+    standing = Standing::kLeaving;
+  }
 }
 
 void DiskMember::read(std::span<const Extent> extents, Urgency /*urgency*/, Tagging /*tagging*/,

@@ -20,6 +20,7 @@ class DiskMember final : public Member {
 
   // Null if that slab was not found.
   void end_wait(std::unique_ptr<DiskSlab> disk);
+  void leave_if_retired();
 
   void read(std::span<const Extent> extents, Urgency urgency, Tagging tagging, Done done) override;
   void write(std::span<const Extent> extents, std::span<const iovec> data, Handover handover,

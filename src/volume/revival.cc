@@ -9,7 +9,6 @@ namespace spillway {
 namespace {
 
 constexpr Duration kDiskLoadPoll = 5ms;
-constexpr Duration kDiskSearchPoll = 50ms;
 
 bool awaits_its_slab(const Member& member) {
   return member.link() == nullptr && !member.can_ask();
@@ -66,10 +65,6 @@ void Revival::step() {
       kept.slab->erase();
     }
   }
-  if (!waiting.empty() && context_.env.disk.is_searching()) {
-    return context_.wake_by(context_.now() + kDiskSearchPoll);
-  }
-  context_.env.disk.end_search();
   for (const auto& [id, member] : waiting) {
     member->end_wait(nullptr);
   }

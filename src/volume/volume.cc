@@ -1,5 +1,6 @@
 #include "volume/volume.h"
 
+#include "volume/disk_member.h"
 #include "volume/mover.h"
 #include "volume/recalls.h"
 #include "volume/release_message.h"
@@ -132,6 +133,15 @@ class StripedVolume final : public Volume {
     context_.options.repair_after = limits.repair_after;
     context_.options.read_deadline = limits.read_deadline;
     context_.options.refusal_grace = limits.refusal_grace;
+  }
+
+  void leave_retired_slabs() override {
+    parts_->layout.for_each_stripe([](Stripe& stripe) {
+      for (const unsigned i : SetBits(stripe.members_where(std::not_fn(&Member::link)))) {
+        static_cast<DiskMember&>(stripe.member(i)).leave_if_retired();
+      }
+    });
+    context_.note_change();
   }
 
   void set_gives_up_stranded(bool gives_up) override {

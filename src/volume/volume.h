@@ -48,6 +48,8 @@ class Volume : public PageStore {
     uint64_t disk_limit = INT64_MAX;
   };
   virtual void set_limits(const Limits& limits) = 0;
+  // Call it when slabs on local disk may have been retired. Their pages then move, as in a drain.
+  virtual void leave_retired_slabs() = 0;
   virtual void set_gives_up_stranded(bool gives_up) = 0;
   virtual void set_hurry(const Hurry& hurry) = 0;
 

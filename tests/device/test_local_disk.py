@@ -106,9 +106,10 @@ def test_an_upgrade_reads_from_a_frozen_disk(cluster, state, start_device, freez
     device = start_device(cluster[0], 32 * MIB, state=state)  # A slab for each worker.
     data = device.fill()
     time.sleep(1)  # It takes a spare slab, if it may.
-    [note] = wait_until(lambda: list(cluster[0].directory.glob("mount/volumes/*/witnessed")), "it is noted")
     device.kill()
-    note.unlink()
+    [link] = cluster[0].directory.glob("mount/volumes/*/state")
+    subprocess.run(["chattr", "-a", link.parent], check=True)  # As an earlier version leaves it.
+    link.unlink()
     freeze()
     device = start_device(cluster[0], 32 * MIB, state=state)
     try:
@@ -158,13 +159,11 @@ def test_a_volume_leaves_a_bad_disk_for_a_sound_one(cluster, state, start_device
     try:
         device.write(b"a" * 2 * MIB)
         device.connect().trim(MIB, 0)
-        wait_until(lambda: any(file.stat().st_blocks < 64 for file in host.directory.glob("mount/volumes/*/*.*")),
-                   "one file is empty, and so can be copied even from a disk that has failed")
         host.kill()
         freeze() if trouble == "frozen" else fail_disk(host)
         host.configure(disk_directory=str(host.directory / "sound"))
         host.restart()
-        wait_until(lambda: any(host.directory.glob("sound/volumes/*/*.[0-7]")), "a file has moved")
+        wait_until(lambda: any(host.directory.glob("sound/volumes/*/state")), "it has a folder there")
         client, data = device.connect(), os.urandom(SIZE)
         write = client.aio_pwrite(data, 0)
         wait_until(lambda: any(client.poll(1) and client.aio_command_completed(write) for _ in range(100)),
@@ -174,3 +173,4 @@ def test_a_volume_leaves_a_bad_disk_for_a_sound_one(cluster, state, start_device
         assert_same(device.read(), data)
     finally:
         device.process.kill()  # Closing could wait for the old disk.
+        subprocess.run(["chattr", "-f", "-a", *host.directory.glob("sound/volumes/*/")])

@@ -1,16 +1,16 @@
 """State that is old, or that the agent has given up, is refused before anything is served."""
 
+import ctypes
+import mmap
 import random
 import shutil
 import subprocess
 import time
-import zlib
-from pathlib import Path
 
 import pytest
 
 from harness import MIB, wait_until
-from harness.checks import KnownFailure, assert_same, known_failure_if
+from harness.checks import assert_same
 from harness.program import PAGE
 from harness.reboot import PROMISED, held_bytes
 
@@ -28,9 +28,22 @@ def a_changed_stripe(backup, state):
                 if subprocess.run(["cmp", "-s", file, state / file.name]).returncode != 0)
 
 
-def has_witness(marker):
-    keys = [line.split()[0] for line in Path("/proc/sysvipc/shm").read_text().splitlines()[1:]]
-    return zlib.crc32(bytes(marker)) | 1 in [int(key) % 2**32 for key in keys]
+def read_files(state):
+    """All but those that tell a copy by themselves."""
+    return {file: file.read_bytes() for file in state.iterdir() if file.name not in ("origin", "witness")}
+
+
+def write_files(files):
+    for file, contents in files.items():
+        with file.open("r+b" if file.exists() else "wb") as same_inode:
+            same_inode.write(contents)
+            same_inode.truncate()
+
+
+def wipe_witness(state):
+    """Through a mapping, since it lies behind the end of its file."""
+    with (state / "witness").open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
+        ctypes.memset(ctypes.addressof(ctypes.c_char.from_buffer(mapped)) + len(mapped), 0, 64)
 
 
 def move_away_until_freed(cluster, state):
@@ -102,69 +115,51 @@ def test_a_later_copy_is_refused_in_a_new_ipc_namespace(cluster, state, start_de
             start()
 
 
-@pytest.mark.parametrize("changed_by", ["this release", pytest.param("0.1.0", marks=pytest.mark.xfail(
-    raises=KnownFailure, reason="bug 801: 0.1.0 leaves no trace of a trim outside the folder"))])
-def test_a_copy_that_the_first_release_left_is_refused(cluster, state, start_device, tmp_path, changed_by):
+@pytest.mark.parametrize("witness", ["missing, as 0.1.0 leaves it", "wiped"])
+def test_state_that_nothing_vouches_for_is_refused(cluster, state, start_device, witness):
     def start():
         return start_device(cluster[0], SIZE, state=state, wrapper=["unshare", "--ipc"])
 
-    def kill_as_the_first_release(device):
-        disk = cluster[0].directory / "disk"
-        [note] = wait_until(lambda: list(disk.glob("volumes/*/witnessed")), "it has left its note")
-        device.kill()
-        for file in note, state / "origin", state / "witness":
-            file.unlink()
-
     device = start()
     device.write(b"a" * MIB)
-    kill_as_the_first_release(device)
-    copy_over(state, tmp_path / "backup")
+    device.kill()
+    copy = read_files(state)
     device = start()
-    assert device.connect().pread(MIB, 0) == b"a" * MIB
     device.connect().trim(PAGE, 0)
-    if changed_by == "0.1.0":
-        kill_as_the_first_release(device)
+    device.kill()
+    write_files(copy)
+    if witness == "wiped":
+        wipe_witness(state)
     else:
-        wait_until(lambda: any(cluster[0].directory.glob("disk/volumes/*/witnessed")), "it has again")
-        device.kill()
-    cluster[0].pause()  # If it saw the folder gone, it would free the slabs, and the refusal be for that.
-    shutil.rmtree(state)
-    copy_over(tmp_path / "backup", state)
-    cluster[0].resume()
+        (state / "origin").unlink()
+        (state / "witness").unlink()
+    before = sorted(state.iterdir())
     for _ in range(2):
         with pytest.raises(RuntimeError, match="put back from"):
-            known_failure_if(start().connect().pread(PAGE, 0) == b"a" * PAGE)
+            start()
+    assert sorted(state.iterdir()) == before
 
 
 def test_a_copy_is_accepted_only_if_no_page_has_changed(cluster, state, start_device):
-    def read_files():
-        return {file: file.read_bytes() for file in state.iterdir() if file.name != "origin"}
-
-    def put_back(files):
-        for file, contents in files.items():
-            with file.open("r+b" if file.exists() else "wb") as same_inode:
-                same_inode.write(contents)
-                same_inode.truncate()
-
     chance, expected = random.Random(801), bytearray(MIB)
     start_device(cluster[0], MIB, state=state).kill()
     for _ in range(12):
-        copy = read_files()
+        copy = read_files(state)
         device = start_device(cluster[0], MIB, state=state)
         client, before = device.connect(), bytes(expected)
         for at in chance.choices(range(0, 2 * PAGE, PAGE), k=chance.randrange(3)):
             expected[at:at + PAGE] = page = chance.choice([chance.randbytes(PAGE), bytes(PAGE)])
             client.pwrite(page, at) if any(page) else client.trim(PAGE, at)
         device.kill()
-        latest = read_files()
-        put_back(copy)
+        latest = read_files(state)
+        write_files(copy)
         try:
             device = start_device(cluster[0], MIB, state=state)
         except RuntimeError as refusal:
             assert "cannot use the volume" in str(refusal)
             for file in copy.keys() - latest.keys():
                 file.unlink()
-            put_back(latest)
+            write_files(latest)
             device = start_device(cluster[0], MIB, state=state)
         else:
             assert expected == before
@@ -190,12 +185,9 @@ def test_a_folder_that_has_been_away_is_refused_anywhere(cluster, state, start_d
     device = start_device(cluster[0], SIZE, state=state)
     device.fill()
     device.kill()
-    [marker] = state.glob("id-*")
-    had_witness = has_witness(marker)
     elsewhere = move_away_until_freed(cluster, state)
     with pytest.raises(RuntimeError, match=f"copied or moved from {state}"):
         start_device(cluster[0], SIZE, state=elsewhere)
-    wait_until(lambda: had_witness and not has_witness(marker), "its witness goes", seconds=PROMISED)
     with pytest.raises(RuntimeError, match="the agent has freed its slabs"):
         start_device(cluster[0], SIZE, state=elsewhere.rename(state))
 
