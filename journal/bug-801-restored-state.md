@@ -1,13 +1,15 @@
 # Bug 801: A state folder that was put back from a copy gave stale pages
 
-Status: partly fixed. Found by: an independent check of the operator's tools.
+Status: fixed. Found by: an independent check of the operator's tools.
 
 **How it showed.** Kill a device, copy its folder, revive it, write, kill it, put the copy back. Rewritten pages read as their older version and new ones as zeros, with no error.
 The write counter went back too, so nonces would have repeated.
 
 **Cause.** Only the folder's path was checked. Old files are sound in themselves, and donors still had the old rows.
 
-**Fix.** There are two checks, [described with the format](../docs/state-format.md#state-that-is-not-the-latest). The file `origin` names its own inode, and is made anew by each process.
+**Fix.** One rule: the files are accepted only if the witness in the folder vouches for them. See [the last section](#one-witness-and-no-excuses). What follows until then is how it got there.
+
+**The first fixes.** There were two checks, [described with the format](../docs/state-format.md#state-that-is-not-the-latest). The file `origin` names its own inode, and is made anew by each process.
 The witness, in System V shared memory, has a checksum of all live cells and copies of the counters.
 
 That left a copy made since the last start, written over the same files, and revived in a new IPC namespace. So a second witness lies behind the end of a file in the folder,
@@ -36,7 +38,7 @@ It costs a volume whose `witness` alone is deleted, as with any other of its fil
 **What donors know** is not enough. They hear of no trim and of no page on local disk. The epoch that they keep rises only with a new connection, and the slabs that they list change only with a new stripe.
 So a rewritten page shows in neither, and a page that the old folder lacks is read as zeros without any donor. To tell them more would make each trim wait for a donor, and each revival too, against R2.
 
-**What is left, and why no fix is possible.** Take a volume that ac820ce runs, kill it, and copy its folder. In one history it is upgraded at once. In another, ac820ce revives it and trims a page, and the copy is put back over the files before the upgrade.
+**What was left, and why no fix seemed possible.** Take a volume that ac820ce runs, kill it, and copy its folder. In one history it is upgraded at once. In another, ac820ce revives it and trims a page, and the copy is put back over the files before the upgrade.
 The trim has changed only the folder, so no later program can tell the two apart, and the first must be accepted. The same holds for whoever takes every witness back in time along with the folder:
 a new IPC namespace, and also the note on local disk removed, or an inner witness that the kernel has wiped, or one that could not be locked in memory.
 After going back to a build that keeps no witness, a volume with no donor at all that only trims there is refused by the next upgrade.
@@ -44,4 +46,22 @@ After going back to a build that keeps no witness, a volume with no donor at all
 **A copy that was accepted** in one random run gave no stale page. A copy in which no page has changed is accepted on purpose, since it is the latest state.
 `test_a_copy_is_accepted_only_if_no_page_has_changed` holds that under random requests.
 
-**Test.** `device/test_old_state.py` fails without the fixes, and its case of a trim by 0.1.0 is expected to fail. `LastingState.AgreesWithItsWitnessAfterEveryInstruction` shows that no kill causes a refusal.
+## One witness, and no excuses
+
+The argument above assumed that state with no witness must be accepted. Every further sign (the segment, a new `origin` for each process, the ctime stamp, the note on local disk) served to guess whether a blank witness
+was an upgrade or a copy. Refusing both needs no guess. The witness in the folder is made with the volume, is in no copy, and is changed by every process, so it cannot be stale.
+
+| option | |
+|---|---|
+| **Only the witness in the folder** | Chosen. About 200 lines go, and half of the witnesses' stores for each cell. |
+| Only the segment | A device that restarts in a new IPC namespace, as a container does, would lose its volume. |
+| Both, either sufficing | A segment goes stale while the volume runs in another namespace, and then vouches for an old copy. It would need a third sign to tell. |
+
+The segment was kept for fear that a kernel wipes the bytes behind a file's end when it swaps the page out. Tried on Linux 6.1, 6.12 and 7.3, with a tmpfs page paged out to a RAM disk until `mincore` showed it gone:
+each kept them. A kernel that wiped them would cause a refusal, never a stale page, and only on a tmpfs that is swapped.
+
+**Cost.** `device --state` no longer takes over a volume from 0.1.0. A folder whose `witness` was overwritten is refused even if its files are the latest.
+A volume that 2642cefe began leaves its segment of 4 KiB until the next reboot. Swap is exempt: a refusal would kill every paged container, and no backup restores its ramfs.
+
+**Test.** `device/test_old_state.py::test_state_that_nothing_vouches_for_is_refused`; 2642cefe serves the stale page once the note is gone. `swap/test_lasting_state.py` revives swap without witnesses.
+`LastingState.AgreesWithItsWitnessAfterEveryInstruction` shows that no kill causes a refusal. The real 2642cefe's state revived whole, also in a new IPC namespace, and that program took the volume back afterwards.
