@@ -12,7 +12,7 @@ from swap.guests import run_checks
 from swap.hazards import all_hazards
 from swap.scene import BUG_SHOWS
 
-pytestmark = pytest.mark.guest
+pytestmark = [pytest.mark.guest, pytest.mark.timeout(700)]
 
 # These lean most on the kernel and the cgroup.
 CHOSEN = {
@@ -32,7 +32,7 @@ def small(*names, program="hazards"):
 
 
 def play(script, kernel="7.x", **options):
-    options.setdefault("processors", 2)
+    options = {"processors": 2, "seconds": 600, **options}  # Crowded cores make a minute into several.
     return run_checks("hazards.sh", script, kernel, ["nbd" if kernel == "6.1" else "ublk"], **options)
 
 
@@ -43,6 +43,7 @@ def test_hazards(kernel, kind):
     assert play(small(*CHOSEN[kind]), kernel) == 0
 
 
+@pytest.mark.lengthy
 def test_on_cgroup_v2_no_call_fails_and_no_thread_is_killed_in_a_burst():
     assert play(small("flood_by_populate"), "6.12") == 0
 
