@@ -291,6 +291,19 @@ pages_outlive_every_process() {
   end_all
 }
 
+a_refused_setting_leaves_the_agent_running() {
+  switch_to ublk
+  local agent
+  agent=$(systemctl show --value --property MainPID spillway)
+  sed --in-place '1i engine = "userfaultfd"' $config
+  if dpkg --install upgrade.deb; then fail "the upgrade overlooked the setting"; fi
+  [ "$(systemctl show --value --property MainPID spillway)" = "$agent" ] || fail "the agent was stopped"
+  sed --in-place 1d $config
+  dpkg --configure spillway
+  [ ! -e "/proc/$agent" ] || fail "the mended upgrade did not restart the agent"
+  run_the_guides_job
+}
+
 removal_turns_swap_off() {
   switch_to ublk
   start_service removed
@@ -307,7 +320,8 @@ removal_turns_swap_off() {
 }
 
 (($# > 0)) || set -- runtimes_work stopping_turns_swap_off pages_outlive_every_process \
-  removal_turns_swap_off stopping_drains_first purging_turns_swap_off
+  a_refused_setting_leaves_the_agent_running removal_turns_swap_off stopping_drains_first \
+  purging_turns_swap_off
 for check in install_and_configure "$@"; do
   echo "=== $check (at $SECONDS s)"
   "$check"

@@ -32,12 +32,10 @@ def combined(status, name, volumes):
     if not listed or name in volumes:
         return next(iter(listed), {})
     container = next((each for each in status["containers"] if each["name"] == name), {})
-    reasons = [each.get("stall_reason", "") for each in listed]
     return {
         **container,
         "responsive": sum(each["responsive"] for each in listed) == len(volumes),
         "waiting_for_room": any(each["waiting_for_room"] for each in listed),
-        "stall_reason": "waiting for swap" if container.get("waiting") else max(reasons),
         "pages_out": container.get("paged_out_bytes", 0) // 4096,
         **{key: sum(each[key] for each in listed) for key in SUMMED},
     }

@@ -485,9 +485,7 @@ def figures(rig):
     program = Program(rig, "heap")
     with donors[0].paused(), donors[1].paused(), donors[2].cut("inbound", "outbound"):
         sleep(5)
-        rig.saw(
-            "G10", "stall_reason after 5 s", program.figures().get("stall_reason", ""), "!=", ""
-        )
+        rig.saw("G10", "`waiting` after 5 s", program.figures().get("waiting"), ">", 0)
         sleep(2)  # An idle volume pings every 2 s, and calls a donor silent 3 s later.
         shown("with all holders silent for 7 s", "unreachable_bytes", "F7")
     rig.settle()
