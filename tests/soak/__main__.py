@@ -12,7 +12,6 @@ the last one has ended.
 import argparse
 import collections
 import contextlib
-import ctypes
 import itertools
 import os
 import random
@@ -32,23 +31,21 @@ from harness.puppet import PROGRAMS, hazard_names
 REPAIR_SECONDS = 30
 HUNG_AFTER_SECONDS = 180
 COMPLAINT = re.compile(r"spillway (error|critical)|FAILED")
-# `run` passes that signal on to its command. These then meet bugs 59 and 77: see pager/test_stops.py.
-DISTURBED_BY_SIGCONT = ("a_peek_waits_for_all_that_it_asks_while_pages_move",
-                        "a_peek_outlasts_an_ignored_signal_and_a_low_water_mark",
-                        "a_write_is_whole_though_its_reader_waits_for_a_page",
-                        "a_waiting_write_goes_to_no_other_pipe_or_socket_while_pages_move")
 # These count on the clock, or on the signals that they get, so stopping them is no fair test.
 DISTURBED_BY_STOPS = ("waits_are_not_interrupted", "blocking_writes_are_whole", "timed_waits_end",
                       "signals_reach_only_the_program", "no_strange_children", "futex_on_cold_pages",
                       "ignored_signals_do_not_shorten_writes", "many_waiting_receives_are_whole",
                       "cold_shared_pages_carry_futexes_and_robust_mutexes",
-                      # SIGSTOP cuts their calls short without a pager too.
+                      # SIGSTOP cuts their calls short when nothing is paged too.
                       "a_reset_follows_a_short_transfer_while_pages_move",
                       "a_zero_copy_send_takes_one_notification_while_pages_move",
                       "receives_wait_for_all_that_they_ask_while_pages_move",
                       "recvmmsg_fills_each_record_of_a_stream_while_pages_move",
                       "a_low_water_mark_is_reached_in_two_parts_while_pages_move",
-                      *DISTURBED_BY_SIGCONT,
+                      "a_peek_waits_for_all_that_it_asks_while_pages_move",
+                      "a_peek_outlasts_an_ignored_signal_and_a_low_water_mark",
+                      "a_write_is_whole_though_its_reader_waits_for_a_page",
+                      "a_waiting_write_goes_to_no_other_pipe_or_socket_while_pages_move",
                       "writers_that_share_a_pipe_write_all_while_pages_move",
                       "a_request_waits_in_a_rings_worker_while_pages_move",
                       "paging_goes_on_while_a_pipe_is_locked",
@@ -98,8 +95,7 @@ class Harms:
 
     def pick(self, command):
         """An endless supply. Only one donor is killed, which two copies must survive."""
-        alone = command[1] in DISTURBED_BY_SIGCONT
-        repeated = [self.pause_a_donor, self.pause_run_alone if alone else self.pause_run]
+        repeated = [self.pause_a_donor, self.pause_run]
         if command[1] not in DISTURBED_BY_STOPS:
             repeated.append(self.pause_the_program)
         if self._may_pause_server:
@@ -111,13 +107,6 @@ class Harms:
 
     def pause_run(self):
         self._pause_briefly(lambda: [self._container.process.pid])
-
-    def pause_run_alone(self):
-        """It keeps a queued SIGCONT to itself."""
-        self._container.process.send_signal(signal.SIGSTOP)
-        self._linger()
-        if self._container.running:
-            ctypes.CDLL(None).sigqueue(self._container.process.pid, signal.SIGCONT, None)
 
     def pause_the_program(self):
         self._pause_briefly(self._container.members)
