@@ -120,6 +120,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [membership](membership.md) | Following Serf. |
 | [maintenance](maintenance.md) | Drains, rotation of the secret, and counters. |
 | [security](security.md) | What a review found, quotas, and fuzzing. |
+| [keys](keys.md) | Ranges of protocol versions, and keys for volumes and hosts. |
 
 ## Checking
 

@@ -1,6 +1,6 @@
 # Bug 93: during the upgrade from protocol 4, an old pager that crashed kept its slabs on the old donors
 
-Status: fixed. Found by: an independent tester.
+Status: fixed; the fix and its test went with [protocol 6](keys.md). Found by: an independent tester.
 
 **Cause.** Its release message comes from its host's new agent, which the old donors could not understand. They freed the memory after the
 lease and the disk after their hour; until then their drains waited. No page was lost.

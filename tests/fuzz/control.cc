@@ -50,10 +50,9 @@ void converse(const std::string& bytes, uid_t user, size_t most_at_once) {
   sim::World world(0);
   sim::Machine machine(world, 0);
   Peer caller;
-  LocalLoans loans(*loop, {.limit = kGiB, .return_rate = kGiB});
   const ScratchFolder folder;
   const auto records = *BorrowerRecords::open(folder.path / "socket", folder.path, "host");
-  Roster roster(machine.environment(), loans, *records);
+  Roster roster(machine.environment(), *records);
   roster.set_terms({.secrets = {std::string(kSecret)}});
   const auto obey = [user](const Message& request, const ControlServer::Reply& reply) {
     CHECK(user == 0 || std::holds_alternative<StatusRequest>(request));

@@ -2,6 +2,7 @@
 // parks. No bystander's bytes may leak or change, the books must balance, and all is freed at last.
 
 #include "protocol/call.h"
+#include "protocol/volume_key.h"
 #include "support.h"
 #include "support/test_cluster.h"
 
@@ -125,6 +126,10 @@ class Scene {
       attacker.send(header, bytes_in(body), input_.below(3 * kPageSize));
     } else if (header.kind == Kind::kLease) {
       attacker.send(header, bytes_of(LeaseTerms{kTestSlabSize, ~input_.mostly_below<uint64_t>(1)}));
+    } else if (header.kind == Kind::kListVolumes || header.kind == Kind::kRelayRelease) {
+      std::string body = input_.text(sizeof(Name));
+      body.resize(header.kind == Kind::kListVolumes ? sizeof(Name) : sizeof(SignedRelease));
+      attacker.send(header, bytes_in(body));
     } else if (header.kind == Kind::kRead || header.kind == Kind::kWrite) {
       const auto number = [this] { return input_.mostly_below<uint32_t>(kTestSlabSize + 2); };
       std::vector<Extent> extents = {{number(), number()}, {number(), number()}};
