@@ -170,7 +170,8 @@ bool Referee::has_room_to_spread(const Resident& container, const StripePlacemen
       return false;
     }
     const DonorStats stats = host.donor->stats();
-    return stats.lent_bytes + slabs * host.options.slab_size <= stats.offer_bytes;
+    return stats.lent_bytes + slabs * host.options.slab_size <=
+           stats.offer_bytes - host.options.reserve_of(stats.offer_bytes);
   });
 }
 

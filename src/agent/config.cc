@@ -20,6 +20,7 @@ constexpr const char* kDefaultDiskDirectory = "/var/lib/spillway";
 constexpr uint64_t kDefaultDiskLimit = 64 * kGiB;
 constexpr uint64_t kMinSlabSize = 64 * kKiB;
 constexpr uint64_t kHostsToFillParking = 4;
+constexpr uint32_t kLargestReservePercent = 50;
 constexpr size_t kMinSecretLength = 16;
 constexpr uint32_t kMaxSwapAreas = 16;  // The kernel has room for little over twenty in all.
 constexpr uint64_t kLeastDefaultSwap = 4 * kGiB;
@@ -187,6 +188,7 @@ void read_lending(SettingsReader& in, AgentConfig& config) {
 
 void read_quotas(SettingsReader& in, AgentConfig& config) {
   DonorOptions& donor = config.donor;
+  in.number("reserve_percent", donor.reserve_percent, 0, kLargestReservePercent);
   in.size("volume_limit", donor.volume_limit);
   in.size("host_limit", donor.host_limit);
   donor.host_park_limit = config.park_limit / kHostsToFillParking;

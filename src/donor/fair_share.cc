@@ -55,7 +55,7 @@ void FairShare::review(Duration elapsed) {
   }
   ledger_.reserve(reserve, std::move(origins_at_share));
   enforce(elapsed);
-  make_room(holdings, minus_or_zero(reserve, options.offer - lent));
+  make_room(holdings, minus_or_zero(reserve + ledger_.repair_reserve(), options.offer - lent));
 }
 
 std::vector<FairShare::Holding> FairShare::measure() const {
@@ -75,8 +75,10 @@ std::vector<FairShare::Holding> FairShare::measure() const {
       groups[tenant.origin].slabs += slabs;
     }
   }
-  const auto share_among = [&options = ledger_.options()](uint64_t count) {
-    const uint64_t slabs = options.offer / options.slab_size / std::min(count, kMostShares);
+  const DonorOptions& options = ledger_.options();
+  const auto share_among = [all = (options.offer - ledger_.repair_reserve()) /
+                                  options.slab_size](uint64_t count) {
+    const uint64_t slabs = all / std::min(count, kMostShares);
     return static_cast<int64_t>(std::max<uint64_t>(slabs, 1));
   };
   for (Holding& holding : holdings) {

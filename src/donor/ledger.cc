@@ -84,15 +84,16 @@ uint64_t Ledger::free_memory_for(const Tenant& tenant) const {
   return is_leasing() ? round_down(minus_or_zero(options_.offer, taken), options_.slab_size) : 0;
 }
 
-Load Ledger::load_for(const Tenant& tenant) const {
+Load Ledger::load_for(const Tenant& tenant, bool for_repair) const {
   const uint64_t size = options_.slab_size;
-  const uint64_t room = std::min(free_memory_for(tenant), round_down(quota_of(tenant), size));
+  const uint64_t free = minus_or_zero(free_memory_for(tenant), for_repair ? 0 : repair_reserve());
+  const uint64_t room = std::min(free, round_down(quota_of(tenant), size));
   return {size, options_.offer, stats_.lent_bytes, room};
 }
 
 void Ledger::note_need(Tenant& tenant) {
   if (quota_of(tenant) >= options_.slab_size &&
-      (tenant.need_left > 0s || load_for(tenant).room == 0)) {
+      (tenant.need_left > 0s || load_for(tenant, /*for_repair=*/false).room == 0)) {
     tenant.need_left = kNeedLifetime;
   }
 }
@@ -102,8 +103,8 @@ void Ledger::reserve(uint64_t bytes, std::set<Origin> origins_at_share) {
   origins_at_share_ = std::move(origins_at_share);
 }
 
-Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms) {
-  if (terms.slab_size != options_.slab_size || load_for(tenant).room == 0 ||
+Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms, bool for_repair) {
+  if (terms.slab_size != options_.slab_size || load_for(tenant, for_repair).room == 0 ||
       quotas_.floods_the_disk(tenant.origin, env_.disk.releases_queued())) {
     return Outcome::kNoRoom;
   }

@@ -55,13 +55,15 @@ class Ledger {
 
   // The memory that it may have now, in whole slabs. Its quotas may allow fewer new ones.
   uint64_t free_memory_for(const Tenant& tenant) const;
-  Load load_for(const Tenant& tenant) const;
+  // Its room includes the reserve only for a repair.
+  Load load_for(const Tenant& tenant, bool for_repair) const;
+  uint64_t repair_reserve() const { return options_.reserve_of(options_.offer); }
   // The volume has found too little room anywhere, and is asking here.
   void note_need(Tenant& tenant);
   // Until the next call, these origins may not lease the last `bytes` of the offer, and nor may
   // volumes that are at their share.
   void reserve(uint64_t bytes, std::set<Origin> origins_at_share);
-  Outcome lease(Tenant& tenant, SlabId id, const LeaseTerms& terms);
+  Outcome lease(Tenant& tenant, SlabId id, const LeaseTerms& terms, bool for_repair);
 
   void set_standing(Slab& slab, Standing standing);
   // Destroys the slab. That is the volume's own wish, so it gets no notice.

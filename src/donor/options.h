@@ -20,6 +20,9 @@ struct DonorOptions {
   std::optional<Digest> host_secret;
   uint64_t slab_size = kDefaultSlabSize;
   uint64_t offer = 0;  // The most to lend.
+  // So much of the offer, rounded down to whole slabs, is lent only for repairs. See
+  // journal/bug-1370-page-outs-take-the-room-for-repair.md.
+  uint32_t reserve_percent = 10;
   // The most that one volume may hold, parked or not. This and `host_limit` keep room for others;
   // the gain was not measured. Both are off because the fair share does that without leaving memory
   // idle. Set them where borrowers are not trusted. See journal/security.md.
@@ -63,6 +66,9 @@ struct DonorOptions {
   // Whether a volume lives on this host, by whatever name its donors know that.
   std::function<bool(VolumeId)> is_own_volume;
 
+  uint64_t reserve_of(uint64_t bytes) const {
+    return bytes / slab_size * reserve_percent / 100 * slab_size;
+  }
   bool writes_through() const { return has_disk && unsaved_limit == 0; }
 };
 

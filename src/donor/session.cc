@@ -212,7 +212,7 @@ Status Session::serve_owner(const Header& request, Bytes body) {
       if ((request.flags & kFlagNeed) != 0) {
         ledger_.note_need(*tenant_);
       }
-      reply(request, Outcome::kOk, bytes_of(load()));
+      reply(request, Outcome::kOk, bytes_of(load(request)));
       return {};
     case Kind::kLease:
       return lease(request, body);
@@ -336,8 +336,8 @@ void Session::tell_of_slow_disk(const Slab& slab) {
   channel_.flush();
 }
 
-Load Session::load() const {
-  Load load = ledger_.load_for(*tenant_);
+Load Session::load(const Header& request) const {
+  Load load = ledger_.load_for(*tenant_, (request.flags & kFlagRepair) != 0);
   load.strain = writes_.strain();
   return load;
 }
@@ -347,9 +347,10 @@ Status Session::lease(const Header& request, Bytes body) {
   if (!terms || tenant_->find(request.slab) != nullptr) {
     return failure("it sent a malformed lease, or one for a slab that it already has");
   }
-  const Outcome outcome = ledger_.lease(*tenant_, request.slab, *terms);
+  const Outcome outcome =
+      ledger_.lease(*tenant_, request.slab, *terms, (request.flags & kFlagRepair) != 0);
   ++(outcome == Outcome::kOk ? ledger_.stats().leases_granted : ledger_.stats().leases_refused);
-  reply(request, outcome, bytes_of(load()));
+  reply(request, outcome, bytes_of(load(request)));
   return {};
 }
 
@@ -358,7 +359,7 @@ void Session::unpark(const Header& request, Slab* slab) {
   if (slab != nullptr) {
     outcome = writes_.holds_write_to(*slab) ? Outcome::kNoRoom : ledger_.unparker().start(*slab);
   }
-  Load answer = load();
+  Load answer = load(request);
   answer.room = ledger_.free_memory_for(*tenant_);  // The quotas count parked slabs already.
   reply(request, outcome, bytes_of(answer));
 }

@@ -76,7 +76,7 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   void report_volumes(const Header& request, std::span<const VolumeReport> volumes);
   void answer_farewell(const Header& request, bool ask_again);
   void finish_write(const Header& request);
-  Load load() const;
+  Load load(const Header& request) const;
   Status lease(const Header& request, Bytes body);
   void unpark(const Header& request, Slab* slab);
   Status read(const Header& request, Bytes body);

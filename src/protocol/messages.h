@@ -79,7 +79,7 @@ struct Header {
 
 constexpr uint16_t kFlagDemand = 1;      // A program is waiting for this read.
 constexpr uint16_t kFlagNeed = 2;        // This ping is from a volume that finds too little room.
-constexpr uint16_t kFlagRepair = 4;      // This write restores protection, and has a deadline.
+constexpr uint16_t kFlagRepair = 4;      // This write, ping or lease is for restoring protection.
 constexpr uint16_t kFlagSlowDisk = 8;    // On a notice: page-outs would do better elsewhere.
 constexpr uint16_t kFlagThreaded = 16;   // On a demand: the program has other threads at work.
 constexpr uint16_t kFlagSpare = 32;      // On a keep: its pages have enough other copies.

@@ -28,6 +28,20 @@ auto appeal_of(const Stripe& stripe) {
   return std::tuple(stripe.grade(), !stripe.slow, roomy, roomy ? -free : free);
 }
 
+uint32_t repairable_pages_of(const Stripe& stripe) {
+  const auto answers = [](const Member& one) { return one.reach() < Reach::kSilent; };
+  const bool is_repairable =
+      stripe.is_degraded() && !stripe.awaits_stalled_disk() &&
+      stripe.is_enough(stripe.members_left() & stripe.members_where(answers));
+  return is_repairable ? stripe.live_pages() - stripe.unreadable_pages() : 0;
+}
+
+bool is_endangered(const Stripe& stripe) {
+  return stripe.exposed || stripe.members_where([](const Member& one) {
+    return one.is_lost() || one.damaged || one.reach() >= Reach::kSilent;
+  }) != 0;
+}
+
 StripeDescription::Slab description_of(const Member& member) {
   const DonorLink* link = member.link();
   return {link != nullptr ? std::optional(link->address()) : std::nullopt, member.slab(),
@@ -117,12 +131,13 @@ Stripe* Layout::pick(Grade floor) {
 Stripe* Layout::pick_for_page_out(Grade floor) {
   if (!has_reservations_) {
     Stripe* const stripe = pick(floor);
-    return stripe != nullptr && rows_to_spare(*stripe) > 0 ? stripe : nullptr;
+    return stripe != nullptr && rows_for_page_outs(*stripe) > 0 ? stripe : nullptr;
   }
   Stripe* best = nullptr;
   for_each_stripe([&](Stripe& stripe) {
     if (stripe.offered_pages > 0 && stripe.grade() >= floor && !stripe.only_for_moves &&
-        rows_to_spare(stripe) > 0 && (best == nullptr || appeal_of(stripe) > appeal_of(*best))) {
+        rows_for_page_outs(stripe) > 0 &&
+        (best == nullptr || appeal_of(stripe) > appeal_of(*best))) {
       best = &stripe;
     }
   });
@@ -147,6 +162,10 @@ uint64_t Layout::room_for_moves_from(const Stripe& source) const {
 uint64_t Layout::rows_to_spare(const Stripe& stripe) const {
   const uint32_t kept = packers_pages() + (pledge_ != nullptr ? pledge_->live_pages() : 0);
   return minus_or_zero(room(kAnyGrade), kept) / stripe.shape().data;
+}
+
+uint64_t Layout::rows_for_page_outs(const Stripe& stripe) const {
+  return minus_or_zero(rows_to_spare(stripe), kept_for_repairs_ / stripe.shape().data);
 }
 
 void Layout::reserve_for_moves(Stripe& stripe) {
@@ -190,9 +209,9 @@ uint64_t Layout::leased_bytes_to_replace(Grade floor) const {
   return bytes;
 }
 
-std::vector<uint32_t> Layout::take_rows(Stripe& stripe, uint32_t count) {
-  std::vector<uint32_t> rows =
-      stripe.take_rows(std::clamp<uint64_t>(rows_to_spare(stripe), 1, count));
+std::vector<uint32_t> Layout::take_rows(Stripe& stripe, uint32_t count, bool for_move) {
+  const uint64_t most = for_move ? rows_to_spare(stripe) : rows_for_page_outs(stripe);
+  std::vector<uint32_t> rows = stripe.take_rows(std::clamp<uint64_t>(most, 1, count));
   stripe.idle_ticks = 0;
   recount(stripe);
   return rows;
@@ -326,6 +345,7 @@ void Layout::review() {
       (!pledge_->is_degraded() || pledge_->margin() <= 0 || pledge_->unreadable_pages() != 0)) {
     pledge_ = nullptr;
   }
+  pages_to_repair_ = endangered_pages_ = 0;
   for_each_stripe([this](Stripe& stripe) {
     stripe.record_damage();
     stripe.forget_overdue_if_all_are_back();
@@ -337,6 +357,9 @@ void Layout::review() {
     }
     note_disks(stripe);
     recount(stripe);
+    const uint32_t to_repair = repairable_pages_of(stripe);
+    pages_to_repair_ += to_repair;
+    endangered_pages_ += to_repair != 0 && is_endangered(stripe) ? to_repair : 0;
     const auto is_unfit = [](const Member& member) {
       return member.standing != Standing::kLent || member.is_impaired();
     };

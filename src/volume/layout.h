@@ -54,6 +54,13 @@ class Layout {
   void reserve_for_moves(Stripe& stripe);
   bool has_reservations() const { return has_reservations_; }
   void end_reservations();
+  // Those of degraded stripes that could be moved now, as of the last review.
+  uint64_t pages_to_repair() const { return pages_to_repair_; }
+  // And of those, the ones that another loss could take. A parked copy is still a copy.
+  uint64_t endangered_pages() const { return endangered_pages_; }
+  // Page-outs leave this much room.
+  void keep_for_repairs(uint64_t pages) { kept_for_repairs_ = pages; }
+  uint64_t kept_for_repairs() const { return kept_for_repairs_; }
   // Page-outs leave room for this stripe's pages, while it is degraded but has a spare.
   void set_pledge(Stripe* stripe) { pledge_ = stripe; }
   Stripe* pledge() const { return pledge_; }
@@ -70,7 +77,7 @@ class Layout {
   // `floor` and has all its spares in one rack.
   uint64_t leased_bytes_to_replace(Grade floor) const;
   // It takes fewer if the rest are the last of the room, but at least one.
-  std::vector<uint32_t> take_rows(Stripe& stripe, uint32_t count);
+  std::vector<uint32_t> take_rows(Stripe& stripe, uint32_t count, bool for_move);
   void settle(Stripe& stripe, std::span<const uint32_t> rows);
 
   bool is_being_filled(const Stripe& stripe) const {
@@ -130,6 +137,8 @@ class Layout {
   // How many rows of this stripe can be taken and still leave room for the pledge's pages, and for
   // the RowPacker to begin in.
   uint64_t rows_to_spare(const Stripe& stripe) const;
+  // The same for page-outs, which also leave what is kept for repairs.
+  uint64_t rows_for_page_outs(const Stripe& stripe) const;
   void free(Stripe& stripe);
 
   Context& context_;
@@ -143,6 +152,9 @@ class Layout {
   std::array<uint64_t, kGrades> room_{};
   uint64_t stripes_ever_added_ = 0;
   std::array<uint64_t, 2> roomy_pages_{};  // By whether their stripes are slow.
+  uint64_t pages_to_repair_ = 0;
+  uint64_t endangered_pages_ = 0;
+  uint64_t kept_for_repairs_ = 0;
   Stripe* current_ = nullptr;
   Stripe* newest_ = nullptr;
   Stripe* frozen_ = nullptr;

@@ -176,7 +176,8 @@ bool PageOuts::waits_for_quicker(Batch& batch, const Stripe& stripe) {
 void PageOuts::start_attempt(Batch& batch, Stripe& stripe) {
   const unsigned columns = stripe.shape().data;
   const unsigned count = std::popcount(batch.unsent);
-  std::vector<uint32_t> rows = layout_.take_rows(stripe, (count + columns - 1) / columns);
+  std::vector<uint32_t> rows =
+      layout_.take_rows(stripe, (count + columns - 1) / columns, batch.is_move);
   PageMask pages = batch.unsent;
   for (size_t left = count; left > rows.size() * columns; --left) {
     pages &= ~std::bit_floor(pages);

@@ -177,6 +177,7 @@ void Placer::step() {
 void Placer::start(Grade floor, bool replacing) {
   const VolumeOptions& options = context_.options;
   replacing_ = replacing;
+  may_take_reserves_ = replacing && donors_lack_room_for(layout_.pages_to_repair());
   const uint64_t allowance = borrow_allowance();
   highest_limit_ = std::max(highest_limit_, allowance);
   const uint64_t to_replace = replacing ? layout_.leased_bytes_to_replace(floor) : 0;
@@ -192,7 +193,8 @@ void Placer::start(Grade floor, bool replacing) {
   const size_t probes =
       thorough ? kThoroughProbes : kBriefProbesPerMember * options.protection.width();
   links_.close_unused();  // A donor that refused a moment ago may only have been restarting.
-  survey_.emplace(context_, links_, history_, max_slabs_ > 0 || may_replace_in_place ? probes : 0);
+  survey_.emplace(context_, links_, history_, max_slabs_ > 0 || may_replace_in_place ? probes : 0,
+                  may_take_reserves_);
   decide_at_ = Instant::max();
 }
 
@@ -276,6 +278,7 @@ bool Placer::may_settle() const {
 bool Placer::reserve_disk(const Plan& plan) {
   if (context_.stalled_disk_slabs > 0) {
     disk_problem_ = "it does not answer";
+    disk_room_ = 0;
     return false;
   }
   // Each size has files of its own, so there must not be many.
@@ -294,6 +297,9 @@ bool Placer::reserve_disk(const Plan& plan) {
       disk_problem_ = disk.error().message;
     }
   }
+  const uint64_t allowance =
+      context_.options.disk_share.allowance({context_.options.disk_limit, own});
+  disk_room_ = disk_ ? minus_or_zero(allowance, bytes_on_disk()) / context_.options.page_size : 0;
   return disk_ != nullptr;
 }
 
@@ -357,8 +363,11 @@ void Placer::carry_out(Plan plan, Grade floor) {
   }
   report(plan);
   recoding_.note(plan);
+  note_room(/*is_of_use=*/!plan.needs_disk());
   end_search();
-  if ((replacing_ && !plan.donors.empty() && links_.leased_bytes() > borrow_allowance()) ||
+  const bool is_not_for_page_outs =
+      links_.leased_bytes() > borrow_allowance() || donors_lack_room_for(layout_.pages_to_repair());
+  if ((replacing_ && !plan.donors.empty() && is_not_for_page_outs) ||
       (plan.shape.is_coded() && is_recoding())) {
     layout_.reserve_for_moves(*stripe);
   } else {
@@ -384,6 +393,7 @@ void Placer::remember(std::vector<Offer*>& donors) {
 
 void Placer::fail(Grade floor) {
   layout_.set_lowest_open_grade(kAnyGrade);
+  note_room(/*is_of_use=*/floor > Grade::kUncoded);
   const Instant now = context_.now();
   // A page-out that fails for the borrow limit says nothing of what a replacement would find.
   const bool only_this =
@@ -400,6 +410,21 @@ void Placer::fail(Grade floor) {
   }
   end_search();
   context_.wake();
+}
+
+// A search that the borrow limit has cut short says nothing of the donors' room.
+void Placer::note_room(bool is_of_use) {
+  const VolumeOptions& options = context_.options;
+  const Protection shape = options.protection;
+  if (max_slabs_ < shape.width()) {
+    return;
+  }
+  uint64_t cells = 0;
+  for (const Offer* offer : survey_->usable()) {
+    cells += offer->load.room / options.page_size;
+  }
+  // What was too little for the repairs is now theirs.
+  donors_room_ = is_of_use && !may_take_reserves_ ? cells / shape.width() * shape.data : 0;
 }
 
 void Placer::end_search() {

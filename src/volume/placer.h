@@ -27,7 +27,8 @@ class Placer {
   // the next step().
   void want(Grade floor);
   // The same for a repair, a rescue or a drain. The stripes that those are to empty do not count
-  // against the borrow limit, and a stripe that passes it takes only their pages.
+  // against the borrow limit, and a stripe that passes it takes only their pages. So does one that
+  // is leased while donors lack room for the repairs, and that one may come from their reserves.
   void want_replacement(Grade floor);
   // For a stripe that is merely welcome: it is on donors and no worse than the last, or not at all.
   void want_as_before();
@@ -41,6 +42,13 @@ class Placer {
   bool is_at_borrow_limit() const;
   // Tells those what this one holds. It waits for the end of a search, which may have claimed more.
   void update_shares() const;
+
+  // Whether the last searches saw too little room for new copies of so many pages: on donors,
+  // outside their reserves; and with local disk as well.
+  bool donors_lack_room_for(uint64_t pages) const { return pages > donors_room_; }
+  bool all_lack_room_for(uint64_t pages) const {
+    return minus_or_zero(pages, donors_room_) > disk_room_;
+  }
 
   // The last search for any stripe at all found none.
   bool is_stuck() const { return stuck_; }
@@ -65,6 +73,7 @@ class Placer {
   void carry_out(Plan plan, Grade floor);
   void remember(std::vector<Offer*>& donors);
   void fail(Grade floor);
+  void note_room(bool is_of_use);
   void end_search();
   void report(const Plan& plan);
 
@@ -83,6 +92,8 @@ class Placer {
   Instant scarce_until_{};
   Instant disk_retry_at_{};
   std::string disk_problem_;
+  uint64_t donors_room_ = UINT64_MAX;  // These two are in pages.
+  uint64_t disk_room_ = 0;
   bool stuck_ = false;
   bool awaits_replacer_ = false;
   Grade last_grade_ = Grade::kWhole;
@@ -94,6 +105,7 @@ class Placer {
   uint64_t headroom_ = 0;   // Under the borrow limit, with nothing counted as freed.
   uint64_t highest_limit_;  // What was leased before the limit was lowered may be replaced.
   bool replacing_ = false;
+  bool may_take_reserves_ = false;
   Instant decide_at_{};
   std::unique_ptr<DiskMember> disk_;
   uint64_t disk_size_ = 0;

@@ -16,9 +16,10 @@ class RemoteMember final : public Member {
   }
   // Asks for the lease. The member is of no use unless `done` reports kOk.
   RemoteMember(std::shared_ptr<DonorLink> link, SlabIds::Held id, const LeaseTerms& terms,
-               DonorLink::LoadDone done)
+               uint16_t flags, DonorLink::LoadDone done)
       : RemoteMember(std::move(link), std::move(id), terms.slab_size) {
-    link_->ask_load({.kind = Kind::kLease, .slab = slab()}, bytes_of(terms), std::move(done));
+    link_->ask_load({.kind = Kind::kLease, .flags = flags, .slab = slab()}, bytes_of(terms),
+                    std::move(done));
   }
   ~RemoteMember() override { link_->release(*this); }
 

@@ -50,13 +50,15 @@ bool Offer::checks_load() const {
   return times_outdated < kMaxTimesOutdated;
 }
 
-Survey::Survey(Context& context, DonorLinks& links, PlacementHistory& history, size_t max_probes)
+Survey::Survey(Context& context, DonorLinks& links, PlacementHistory& history, size_t max_probes,
+               bool for_repair)
     : context_(context),
       links_(links),
       history_(history),
       candidates_(context.options.candidates),
       max_probes_(std::min(max_probes, candidates_->size())),
       width_(context.options.protection.width()),
+      flags_(for_repair ? kFlagRepair : 0),
       started_(context.now()),
       last_wave_(started_) {
   for (const Address& address : history.last_donors) {
@@ -186,8 +188,9 @@ void Survey::update(const std::shared_ptr<Offer>& offer) {
   }
   offer->stage = Stage::kAsking;
   offer->link->ask_load(
-      {.kind = Kind::kPing, .flags = history_.in_need ? kFlagNeed : uint16_t{0}}, {},
-      [&context = context_, weak = std::weak_ptr(offer)](Outcome outcome, const Load& load) {
+      {.kind = Kind::kPing,
+       .flags = static_cast<uint16_t>(flags_ | (history_.in_need ? kFlagNeed : 0))},
+      {}, [&context = context_, weak = std::weak_ptr(offer)](Outcome outcome, const Load& load) {
         if (const auto asked = weak.lock()) {
           asked->stage = outcome == Outcome::kOk ? Stage::kOpen : Stage::kConnecting;
           asked->load = load;
@@ -250,7 +253,7 @@ void Survey::lease(Offer& offer) {
   offer.stage = Stage::kLeasing;
   offer.leasing_since = context_.now();
   offer.member = std::make_unique<RemoteMember>(offer.link, context_.slab_ids.take_next(),
-                                                LeaseTerms{size, max_lent}, done);
+                                                LeaseTerms{size, max_lent}, flags_, done);
 }
 
 std::vector<Offer*> Survey::usable() const {

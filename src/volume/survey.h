@@ -41,8 +41,10 @@ struct Offer {
 // those that it is told to.
 class Survey {
  public:
-  // Starts with the last stripe's donors and a few others. For copies, one is a neighbour.
-  Survey(Context& context, DonorLinks& links, PlacementHistory& history, size_t max_probes);
+  // Starts with the last stripe's donors and a few others. For copies, one is a neighbour. One that
+  // is `for_repair` may have the donors' reserves too.
+  Survey(Context& context, DonorLinks& links, PlacementHistory& history, size_t max_probes,
+         bool for_repair);
 
   // Call it in every step of the volume.
   void update();
@@ -84,6 +86,7 @@ class Survey {
   Candidates candidates_;
   size_t max_probes_;
   size_t width_;
+  uint16_t flags_;  // Of its pings and leases.
 
   std::set<size_t> drawn_;
   size_t neighbours_drawn_ = 0;

@@ -255,7 +255,7 @@ class StripedVolume final : public Volume {
       submitted_before_ = {submitted_before_[1], parts.page_outs.pages_submitted()};
       stored_before_ = {stored_before_[1], parts.layout.pages().size()};
       parts.layout.review();
-      parts.layout.free_idle(ample_reserve(parts));
+      parts.layout.free_idle(ample_reserve(parts) + parts.layout.kept_for_repairs());
       parts.links.close_unused();
       if (!parts.layout.empty()) {
         parts.links.look_for_other_zones();
@@ -263,10 +263,7 @@ class StripedVolume final : public Volume {
       next_housekeeping_ = now + kHousekeeping;
     }
 
-    if (parts.layout.has_reservations() && !parts.placer.is_recoding() &&
-        parts.links.leased_bytes() <= parts.placer.borrow_allowance()) {
-      parts.layout.end_reservations();
-    }
+    keep_room_for_moves(parts.layout, parts.placer, parts.links);
     parts.page_outs.dispatch();
     parts.mover.step(changed || tidy);
     ask_for_room(parts);
@@ -290,6 +287,16 @@ class StripedVolume final : public Volume {
     }
   }
 
+  // Where room is short, repairs get it before page-outs do.
+  static void keep_room_for_moves(Layout& layout, const Placer& placer, const DonorLinks& links) {
+    const uint64_t endangered = layout.endangered_pages();
+    layout.keep_for_repairs(placer.all_lack_room_for(endangered) ? endangered : 0);
+    if (layout.has_reservations() && !placer.donors_lack_room_for(layout.pages_to_repair()) &&
+        !placer.is_recoding() && links.leased_bytes() <= placer.borrow_allowance()) {
+      layout.end_reservations();
+    }
+  }
+
   void ask_for_room(Parts& parts) const {
     const uint64_t ahead = reserve(parts);
     if (context_.hurry.sends_to_disk(context_.now()) && !parts.page_outs.is_blocked()) {
@@ -297,6 +304,9 @@ class StripedVolume final : public Volume {
           parts.layout.room(UrgentWrites::kOnDonors) <= ahead) {
         parts.placer.want(UrgentWrites::kOnDonors);
       }
+    } else if (parts.layout.room(kAnyGrade) < parts.layout.kept_for_repairs() &&
+               !parts.placer.is_at_borrow_limit()) {
+      parts.placer.want_replacement(kAnyGrade);  // Before another volume's page-outs have it.
     } else if (parts.page_outs.is_blocked() || parts.layout.room(kAnyGrade) < ahead) {
       parts.placer.want(kAnyGrade);
     } else if (parts.layout.dense_room() < ample_reserve(parts)) {

@@ -92,7 +92,7 @@ def test_reads_that_wait_for_dead_donors_block_neither_the_rest_nor_a_rewrite(
 
 @pytest.mark.parametrize("count, size", [(40, MIB), (1000, PAGE)])
 def test_reads_and_trims_pass_their_own_clients_waiting_writes(start_cluster, start_device, count, size):
-    cluster = start_cluster(hosts=3, lend="48M", slab="1M", disk_limit=0)
+    cluster = start_cluster(hosts=3, lend="48M", slab="1M", disk_limit=0, reserve_percent=0)
     device = start_device(cluster[0], 128 * MIB)
     device.write(b"k" * 48 * MIB)
     client = device.connect()

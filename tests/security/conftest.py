@@ -7,7 +7,7 @@ from harness.checks import assert_same
 @pytest.fixture
 def cluster(start_cluster):
     """A borrower's host and exactly two donors, so that each donor has a copy of every page."""
-    return start_cluster(hosts=3, lend="32M", slab="1M")
+    return start_cluster(hosts=3, lend="32M", slab="1M", reserve_percent=0)
 
 
 @pytest.fixture

@@ -27,7 +27,7 @@ class LastCopiesParked : public testing::Test {
     volume.machine().resume();
   }
 
-  TestCluster cluster{{.slabs_each = 0}};
+  TestCluster cluster{{.slabs_each = 0, .donor = {.reserve_percent = 0}}};
   CheckedVolume volume{cluster};
   std::optional<ReclaimReport> report;
 };

@@ -51,7 +51,9 @@ class Hog {
   std::unique_ptr<Timer> renewal_;
 };
 
+// With no reserve for repairs, so that all of the offer can be had.
 ClusterShape two_donors(DonorOptions limits = {}) {
+  limits.reserve_percent = 0;
   return {.donors = 2, .racks = 2, .slabs_each = kOfferedSlabs, .donor = std::move(limits)};
 }
 
@@ -83,6 +85,23 @@ TEST(FairShare, TwoGreedyVolumesEndWithHalfEachAndThenRest) {
   EXPECT_EQ(cluster.parked_bytes(), 0);
   EXPECT_TRUE(first.read_all());
   EXPECT_TRUE(second.read_all());
+}
+
+TEST(FairShare, DividesWhatIsNotReservedForRepairs) {
+  TestCluster cluster({.donors = 2, .racks = 2, .slabs_each = kOfferedSlabs});
+  const uint64_t unreserved = 2 * (kOffer - 3 * kTestSlabSize);
+  CheckedVolume first(cluster);
+  CheckedVolume second(cluster);
+  ASSERT_TRUE(first.write(slabs_of_pages(2 * kOfferedSlabs), 60s));
+  EXPECT_EQ(first.stats().leased_bytes, unreserved);
+  ASSERT_TRUE(second.write(slabs_of_pages(2 * kOfferedSlabs), 60s));
+  cluster.world().run_for(120s);
+  EXPECT_EQ(cluster.lent_bytes(), unreserved);
+  EXPECT_NEAR(second.stats().leased_bytes, unreserved / 2, kTestSlabSize);
+  const uint64_t moved = first.stats().pages_moved + second.stats().pages_moved;
+  cluster.world().run_for(60s);
+  EXPECT_EQ(first.stats().pages_moved + second.stats().pages_moved, moved);
+  EXPECT_EQ(cluster.parked_bytes(), 0);
 }
 
 TEST(FairShare, AHogWithManyNamesThatWillNotLeaveIsParked) {

@@ -51,10 +51,11 @@ class FullDisks : public testing::TestWithParam<std::tuple<const char*, bool>> {
 
   const Protection shape = *Protection::parse(std::get<0>(GetParam()));
   const uint32_t pages = kSlabs * kTestSlabPages * shape.data - kMaxBatchPages;
-  TestCluster cluster{{.donors = shape.width(),
-                       .racks = shape.width(),
-                       .slabs_each = kSlabs,
-                       .donor = {.unsaved_limit = std::get<1>(GetParam()) ? kGiB : 0}}};
+  TestCluster cluster{
+      {.donors = shape.width(),
+       .racks = shape.width(),
+       .slabs_each = kSlabs,
+       .donor = {.reserve_percent = 0, .unsaved_limit = std::get<1>(GetParam()) ? kGiB : 0}}};
   sim::World& world = cluster.world();
   CheckedVolume volume{cluster, std::get<0>(GetParam())};
 };

@@ -43,7 +43,8 @@ class UnsavedLimit : public testing::Test {
   DonorStats stats() { return cluster_.donor(0).stats(); }
   sim::SimulatedDisk& disk(size_t donor) { return cluster_.machine(donor).disk(); }
 
-  TestCluster cluster_{{.donor = {.unsaved_limit = kLimit}, .disk_rate = kDiskRate}};
+  TestCluster cluster_{
+      {.donor = {.reserve_percent = 0, .unsaved_limit = kLimit}, .disk_rate = kDiskRate}};
   CheckedVolume volume_{cluster_};
 };
 

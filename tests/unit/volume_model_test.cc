@@ -158,7 +158,10 @@ class ModelRun {
         const auto members = std::ranges::count(stripe.donors, (*donors)[i].rack, rack_of);
         const DonorStats donor = cluster_.donor(i).stats();
         is_crowded |= members > 1;
-        has_room |= members == 0 && donor.lent_bytes + slabs * kTestSlabSize <= donor.offer_bytes;
+        const uint64_t reserve =
+            DonorOptions{.slab_size = kTestSlabSize}.reserve_of(donor.offer_bytes);
+        has_room |=
+            members == 0 && donor.lent_bytes + slabs * kTestSlabSize + reserve <= donor.offer_bytes;
       }
       stuck_bytes += is_crowded && !has_room ? stripe.stored_bytes : 0;
     }

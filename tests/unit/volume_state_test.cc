@@ -86,7 +86,7 @@ class LastingState : public testing::Test {
       return *layout.add({.data = 1, .spare = 0}, Grade::kLocal, std::move(members));
     }
     void commit(Stripe& stripe, uint32_t page, uint32_t write_number) {
-      const std::vector<uint32_t> rows = layout.take_rows(stripe, 1);
+      const std::vector<uint32_t> rows = layout.take_rows(stripe, 1, /*for_move=*/false);
       layout.commit(PageNumber{page}, {write_number}, stripe, {0, rows.front()});
     }
     // As "page=write ...".
