@@ -258,6 +258,7 @@ void Nemesis::break_link() {
   const Host& host = cluster_.random_host();
   spdlog::info("FAULT host{} hangs up on every request", host.index);
   hangs_up_ = &host.machine;
+  referee_.note_unusable(host);
 }
 
 void Nemesis::tamper(const Machine& from, const Machine& to, MutableBytes bytes) {

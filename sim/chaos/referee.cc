@@ -49,6 +49,7 @@ void Referee::note_healed() {
     host.thawed_at = std::min(host.thawed_at, now());
   }
   paused_at_.clear();
+  unusable_ = nullptr;
 }
 
 void Referee::note_recovered() {
@@ -165,13 +166,18 @@ bool Referee::has_room_to_spread(const Resident& container, const StripePlacemen
     const auto is_in_its_rack = [&](const Address& donor) {
       return cluster_.host_at(donor).rack == host.rack;
     };
-    if (&host == &container.host || !host.donor || hosts_[host.index].calm_since > now() ||
+    if (&host == &container.host || !host.donor || &host == unusable_ ||
         std::ranges::any_of(stripe.donors, is_in_its_rack)) {
       return false;
     }
     const DonorStats stats = host.donor->stats();
-    return stats.lent_bytes + slabs * host.options.slab_size <=
-           stats.offer_bytes - host.options.reserve_of(stats.offer_bytes);
+    const uint64_t slab = host.options.slab_size;
+    // The fair share may keep a sixteenth for another container.
+    const uint64_t for_others =
+        cluster_.running().size() > 1 ? round_up(stats.offer_bytes / 16 + 1, slab) : 0;
+    return stats.lent_bytes + slabs * slab + for_others +
+               host.options.reserve_of(stats.offer_bytes) <=
+           stats.offer_bytes;
   });
 }
 

@@ -23,6 +23,8 @@ class Referee {
   void note_trouble(const Host& host) { hosts_[host.index].calm_since = Instant::max(); }
   void note_frozen(const Host& host) { hosts_[host.index].thawed_at = Instant::max(); }
   void note_thawed(const Host& host) { hosts_[host.index].thawed_at = now(); }
+  // It grants no slab, whatever it offers, until note_healed().
+  void note_unusable(const Host& host) { unusable_ = &host; }
   void note_paused(const Resident& container);
   void note_launched() { excuse_the_unprotected(); }
   void note_healed();
@@ -90,6 +92,7 @@ class Referee {
 
   std::set<const Host*> harmed_;  // The losses since the last recovery.
   std::set<const Host*> lying_;
+  const Host* unusable_ = nullptr;
   std::set<const Resident*> lied_to_;
   std::set<const Resident*> excused_;
   std::map<const Resident*, uint64_t> forgiven_pages_;
