@@ -52,6 +52,7 @@ The job's own host had no agent for 3 s. Then the fullest donor was killed and i
 | 3 | killed | by `SIGKILL` | 10 | 2.0 | 0.11 |
 | 2+1 | drained | by itself, with status 0 | 12 | 2.8 | 0.03 |
 
+All five were run again at 26af34f1, whose agents speak protocol 6, with repairs of 0.6 to 2.2 s and slabs free within 0.13 s.
 Every check passed, and no agent dropped the pager. It gives its local loan back when its agent goes, and the new one ignores its wishes for another. To hang up on that message,
 as on any other that is unexpected, would have left it without new peers and secrets. `operations/test_upgrade_from_the_pager` replays what such a pager says, so that no old build is needed.
 
