@@ -41,6 +41,8 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [transports](transports.md) | ublk and NBD devices that outlive their server, and a hundred kills on each transport. |
 | [loop-over-fuse](loop-over-fuse.md) | A block device that outlives its server, without ublk or NBD. |
 | [block-speed](block-speed.md) | What a request to a kernel device costs, and what each change gained. |
+| [large-requests](large-requests.md) | When the kernel may merge requests, and the bound on what the queues hold. |
+| [large-transfers](large-transfers.md) | What bounds 2 MiB transfers, the levers tried, and an earlier study of the lone read. |
 | [swap-data-path](swap-data-path.md) | From a swap request to a donor and back: the roofline, each lever alone, and why there are four areas. |
 | [adviser](adviser.md) | How the swap engine holds a limit and a total, with no OOM kill and no limit left lowered. |
 | [no-page-can-leave](no-page-can-leave.md) | Why `memory.max` stands at the total, and why cgroup v1 freezes a container when swap is full. |
@@ -87,6 +89,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 
 | | |
 |---|---|
+| [keys](keys.md) | Ranges of protocol versions, and keys for volumes and hosts. |
 | [lasting-state](lasting-state.md) | Reviving a volume whose process was killed. |
 | [swap-fence](swap-fence.md) | Keeping swap from all that is not opted in, and turning it off with the service. |
 | [host-out-of-memory](host-out-of-memory.md) | A kill in place of a hang, also under a flood of unread sockets. |

@@ -29,8 +29,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [460](bug-460-renewal-passed-the-limit.md) | partly fixed | On cgroup v2, a renewal takes containers past their limits |
 | [461](bug-461-limit-cannot-be-raised-far.md) | open | On cgroup v1, a limit cannot be raised far past the total |
 | [463](bug-463-signals-wait-while-frozen.md) | partly fixed | On cgroup v1, a frozen container cannot be killed while the agent is away |
-| [801](bug-801-restored-state.md) | partly fixed | A state folder that was put back from a copy gave stale pages |
-| [803](bug-803-moved-disk-directory.md) | partly fixed | After `disk_directory` had moved, the next revival lost the pages on local disk |
 | [828](bug-828-reader-of-an-ended-jobs-file.md) | partly fixed | Whoever reads an ended job's file in `/dev/shm` can be killed |
 | [838](bug-838-waiting-container-grows.md) | partly fixed | A waiting container grows far past its limit |
 | [839](bug-839-small-fallocates.md) | partly fixed | Small `fallocate`s voided the limit |
@@ -41,7 +39,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [851](bug-851-owners-ban-is-lifted.md) | partly fixed | An owner's `memory.swap.max = 0` is lifted |
 | [932](bug-932-slow-takeover.md) | open | On slow processors, a takeover stalls pages for over 2 s |
 | [970](bug-970-callers-are-paged.md) | open | On cgroup v2, `run` gets its caller's neighbours paged to other hosts |
-| [982](bug-982-only-the-own-zone-has-room.md) | partly fixed | With no local disk, writes wait while only the own zone has room |
 | [991](bug-991-modelled-swap-paged-bystanders.md) | partly fixed | A trial cluster paged programs that had not opted in |
 | [1012](bug-1012-last-slabs-stay-unused.md) | partly fixed | A coded volume's writes wait beside its donors' last slabs |
 | [1020](bug-1020-limit-written-while-no-page-can-leave.md) | open | A limit that is written while no page can leave gets the container killed |
@@ -63,10 +60,8 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1197](bug-1197-limit-raised-under-a-busy-loan.md) | open | On cgroup v1, raising the limit of a busy job that uses a loan can take minutes |
 | [1198](bug-1198-update-without-swap.md) | open | On cgroup v1, an update that allows no swap fails for a paged container |
 | [1201](bug-1201-a-stranded-scan-stops-other-jobs.md) | partly fixed | One job's reads of unreachable pages stop every job's paging |
-| [1203](bug-1203-crowded-copies-count-as-whole.md) | partly fixed | Copies that share a rack count as whole though every rack is back |
 | [1210](bug-1210-reload-kills-an-edited-unit.md) | partly fixed | After a stop, a reload of systemd kills a unit whose limit is in a drop-in |
 | [1214](bug-1214-stop-limits-a-namesake.md) | partly fixed | For a user's unit, `swap off` tells the wrong systemd |
-| [1222](bug-1222-crowded-for-good-at-the-borrow-limit.md) | partly fixed | At the borrow limit, copies that share a rack never spread again |
 | [1244](bug-1244-loan-past-swap-size.md) | partly fixed | A loan that is larger than the free swap cannot be called |
 | [1247](bug-1247-one-read-into-huge-pages.md) | open | On cgroup v2, large reads into huge pages take a job far past its limit |
 | [1253](bug-1253-repair-stays-past-the-borrow-limit.md) | partly fixed | A repair onto larger slabs stays past the borrow limit |
@@ -88,6 +83,8 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1332](bug-1332-reads-leave-the-rack.md) | open | Under the swap engine, more reads can leave the rack than promised |
 | [1350](bug-1350-unread-sockets-get-a-server-killed.md) | open | On cgroup v2, a server whose unread sockets fill its limit is killed |
 | [1351](bug-1351-calls-fail-in-a-burst.md) | open | On cgroup v1, a call can fail while other threads burst at a small limit |
+| [1400](bug-1400-a-program-reads-eight-times-its-limit.md) | partly fixed | Under `attach_under` a program read eight times its limit |
+| [1410](bug-1410-writes-take-every-tag.md) | open | On Linux 6.1, waiting writes can take every tag |
 
 ## Limits
 
@@ -479,7 +476,9 @@ These were still open in the userfaultfd pager when [it was removed](removing-th
 | [466](bug-466-swap-off-missed-a-changed-limit.md) | `swap off` did not raise a limit that had just changed, and the job was killed |
 | [500](bug-500-waiter-with-room.md) | On cgroup v1, a thread could wait at the limit for good, though there was room |
 | [520](bug-520-slice-stayed-closed.md) | A slice stayed closed to swap for good |
+| [801](bug-801-restored-state.md) | A state folder that was put back from a copy gave stale pages |
 | [802](bug-802-moved-state.md) | A moved state folder was accepted, and the agent kept deleting the volume's slabs |
+| [803](bug-803-moved-disk-directory.md) | After `disk_directory` had moved, the next revival lost the pages on local disk |
 | [804](bug-804-swap-ignored-raised-protection.md) | A job was admitted with three copies, and got two |
 | [805](bug-805-force-gave-up-reachable-pages.md) | `swap off --force` gave up pages that lay on a healthy disk |
 | [806](bug-806-deadlines-destroyed-swapped-pages.md) | With a read deadline, `swap off` destroyed safe pages |
@@ -554,6 +553,7 @@ These were still open in the userfaultfd pager when [it was removed](removing-th
 | [979](bug-979-run-killed-after-a-stop.md) | After the service had been stopped and started, killing `run` left its job running |
 | [980](bug-980-leaving-a-failed-disk.md) | Leaving a failed disk lost new writes |
 | [981](bug-981-leaving-a-frozen-disk.md) | Leaving a frozen disk stopped reads |
+| [982](bug-982-only-the-own-zone-has-room.md) | With no local disk, writes wait while only the own zone has room |
 | [985](bug-985-restart-wedged-the-swap.md) | A restart with a changed setting stopped all of the host's page-outs |
 | [986](bug-986-swap-off-refuses-a-pod.md) | `swap off` refuses for a pod's limit that Spillway has set |
 | [987](bug-987-unit-killed-by-its-own-limit.md) | A unit's later run was killed when it got its own limit back |
@@ -616,6 +616,7 @@ These were still open in the userfaultfd pager when [it was removed](removing-th
 | [1196](bug-1196-unseen-fallocate.md) | A locked file hides a large `fallocate` from the adviser |
 | [1200](bug-1200-a-killed-agent-is-not-restarted.md) | A killed agent was not restarted while one of its threads waited for swap |
 | [1202](bug-1202-one-empty-donor-is-not-used.md) | One empty donor cannot relieve a holder that reclaims or drains |
+| [1203](bug-1203-crowded-copies-count-as-whole.md) | Copies that share a rack count as whole though every rack is back |
 | [1211](bug-1211-start-limit-defeats-the-stop.md) | Once systemd has given up starting the service, a stop leaves swap on |
 | [1212](bug-1212-refused-stop-is-not-tried-again.md) | After a refused stop, neither another stop nor a shutdown turns swap off |
 | [1213](bug-1213-upgrade-kills-a-unit-with-a-swap-limit.md) | An upgrade from 0.1.0 kills a paged unit that has a `MemorySwapMax=` |
@@ -623,6 +624,7 @@ These were still open in the userfaultfd pager when [it was removed](removing-th
 | [1216](bug-1216-node-uninstall-leaves-swap-on.md) | `spillway-node uninstall` removes the program while swap is on |
 | [1220](bug-1220-a-damaged-member-is-not-replaced.md) | One spoilt page keeps a full pool degraded, though a donor is empty |
 | [1221](bug-1221-a-larger-slab-cannot-stand-in.md) | An empty donor with larger slabs cannot stand in for a holder |
+| [1222](bug-1222-crowded-for-good-at-the-borrow-limit.md) | At the borrow limit, copies that share a rack never spread again |
 | [1230](bug-1230-raised-limit-outranks-the-owners.md) | After a stop, a reload took back a limit that the owner had raised |
 | [1231](bug-1231-shutdown-took-a-pods-pages.md) | A shutdown gave up the pages of a container that still ran |
 | [1240](bug-1240-killed-for-a-loan-with-pinned-memory.md) | A job with pinned memory is killed when its loan is called |
