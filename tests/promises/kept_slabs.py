@@ -60,7 +60,7 @@ def last_copies(rig):
 def unparking(rig):
     """Both holders reclaim or restart, and lend again, with no room anywhere for another stripe."""
     rig.trying("F22")
-    _, donors = rig.cluster([0, 1, 2], lend=32 * M, slab=2 * M, disk_limit=0)
+    _, donors = rig.cluster([0, 1, 2], lend=32 * M, slab=2 * M, disk_limit=0, reserve_percent=0)
     disk = Device(rig, 32 * M).do("fill")
     for strike in Host.reclaim, Host.restart, lambda h: h.reclaim() or h.lend() or h.reclaim():
         for host in donors:
