@@ -10,13 +10,14 @@ has no mounts of its own.
 | option | |
 |---|---|
 | Mount a file over `memory.max` from the agent | A service shares the host's mounts, so its owner could no longer write the limit. |
-| Never raise it | That is the aim, and [the gate](gate.md) says what it takes. Today a container that is paging would die when its runtime writes `memory.swap.max = 0`, in the moment before the guard undoes that, and when `swap_size` runs out. |
+| Never raise it | That is the aim, but [the gate](gate.md) found kills under MGLRU. A container that is paging would also die when its runtime writes `memory.swap.max = 0`, in the moment before the guard undoes that, and when `swap_size` runs out. |
 | **Raise it only while the container is near its limit** | Chosen. A container that pages is held exactly as before. One that has room has its owner's limit. |
 
-**Fix.** `memory.max` is raised within a quarter of the limit, or 256 MiB, and put back at twice that distance. The record tells the guard that a limit is meant to stay, or it would refuse systemd's next write.
+**Fix.** `memory.max` is raised at three quarters of the limit, and put back under half. The record tells the guard that a limit is meant to stay, or it would refuse systemd's next write.
 
 **What is left.** A program still reads the total if it starts in a container that is near its limit or over it, under a limit of less than 64 MiB, or after `spillway swap off`.
 
-**Cost.** A container that reaches its limit while the agent is away has only what the gate shows. Before, it could creep on to its total.
+**Cost.** A container that reaches its limit before the adviser has looked, or while the agent is away, can meet the kills that the gate found: under MGLRU, 2 in 129 trials.
+Before, it could creep on to its total. The adviser looks every 20 ms.
 
-**Test.** `swap/test_limit_as_read`. Without the fix the container reads 512 MiB for 64.
+**Test.** `swap/test_limit_as_read`. Without the fix the container reads 512 MiB for 64. With it the JVM above takes 150 MiB.

@@ -50,7 +50,7 @@ TEST(AdviserPolicy, LeavesMemoryMaxAloneUntilTheLimitIsNear) {
   EXPECT_FALSE(is_safe_at_own_limit(200 * kMiB, 151 * kMiB, /*is_raised=*/false));
   EXPECT_FALSE(is_safe_at_own_limit(200 * kMiB, 101 * kMiB, /*is_raised=*/true));
   EXPECT_TRUE(is_safe_at_own_limit(200 * kMiB, 99 * kMiB, /*is_raised=*/true));
-  EXPECT_TRUE(is_safe_at_own_limit(8 * kGiB, 8 * kGiB - 257 * kMiB, /*is_raised=*/false));
+  EXPECT_FALSE(is_safe_at_own_limit(8 * kGiB, 6 * kGiB, /*is_raised=*/false));
   EXPECT_FALSE(is_safe_at_own_limit(63 * kMiB, 0, /*is_raised=*/false));
 }
 
