@@ -7,7 +7,8 @@ import time
 
 # qemu then shares its standard input and output between the serial port and its own monitor.
 QEMU_OPTIONS = ["-serial", "mon:stdio"]
-KERNEL_OPTIONS = "sysrq_always_enabled"
+# Linux 7 prints from a thread, so its log must hold the stacks of all tasks at once.
+KERNEL_OPTIONS = "sysrq_always_enabled log_buf_len=1M"
 SERIAL_BREAK = "\x01b"  # The key that follows is a SysRq.
 SWITCH_TO_MONITOR = "\x01c"
 # What to type, and the line that ends the answer.
