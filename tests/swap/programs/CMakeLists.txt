@@ -45,3 +45,6 @@ target_link_libraries(lock_file PRIVATE program_kit)
 
 add_executable(small_init small_init.cc)
 target_link_libraries(small_init PRIVATE program_kit)
+
+add_executable(burst burst.cc)
+target_link_libraries(burst PRIVATE program_kit)

@@ -1,0 +1,105 @@
+# The gate: may `memory.max` be left to its owner?
+
+The adviser raises `memory.max` and holds the limit itself, because the kernel may kill a job at that limit while its pages are still being written. Most open bugs come from that.
+Before the adviser can go, a job that fits its total must survive slow and stalled swap in a plain cgroup v2, with nothing but the swap device of Spillway's.
+
+## Verdict
+
+**A plain `memory.max` fails, with MGLRU and without it. So does `memory.high` alone.** Only `memory.high` together with the classic lists had no kill.
+
+What replaces the adviser must keep all five of these. None needs a running agent.
+
+1. **MGLRU is off** on a host that pages: one write to `/sys/kernel/mm/lru_gen/enabled` when swap is turned on. Nothing does that yet.
+2. **`memory.high` is 1/16 under `memory.max`,** written once. No smaller margin was tried. The adviser's 8 MiB is not known to be enough.
+3. **The queues hold at most 48 MiB of writes,** which `swap/test_queues` checks.
+4. **The limit is at least 64 MiB, plus 256 KiB for each thread, or 2 MiB with huge pages.** That is room for the queues, and for what each reclaiming thread has in hand.
+5. **`swap_size` is at least the sum of the allowances.** See [below](#when-swap_size-runs-out).
+
+## Method
+
+`PYTHONPATH=tests python3 -m gate` runs the trials of `tests/gate/trials.py` in emulated guests: Linux 6.12.124 and 7.3.11, ublk, merging on. Every count is of 1a3eaa79.
+Each job has the least limit of point 4, and an allowance of three times that. It must end with the right output, and must have been paged.
+
+| fault | |
+|---|---|
+| none | The threads start together and pass the limit by 4 MiB. The emulated device takes about 5 MB/s, so this too is slow swap. |
+| stopped | The server is stopped until the job has stood still for 3 s, or for 30 s at most. |
+| slow | It runs for 20 ms in every 300, ten times. |
+| killed | It is stopped, and then killed. Its standby takes over. |
+
+The jobs have 1 to 256 threads that fill private memory, shared memory, or buffers by `read`; or they are `sort`, `sqlite3`, `perl` and `zstd`.
+Six in seven guests have one processor, and the others two or four. They shared five cores, so their processors were often held up. Nothing ran on real hardware.
+
+## Counts
+
+Kills, of trials. The run of all settings was stopped after 428 of its 1,008 trials, when three of the four columns had failed, and the time went to the fourth.
+The memfd whose pages are all active was added then.
+
+| series | MGLRU | MGLRU, `memory.high` | classic lists | classic lists, `memory.high` |
+|---|---|---|---|---|
+| `promised` | 1 of 110 | 2 of 119 | 2 of 99 | 0 of 100 |
+| `all-active` | 0 of 11 | 0 of 7 | 2 of 7 | 0 of 11 |
+| `first-reclaims` | 1 of 4 | 0 of 3 | 0 of 4 | 0 of 4 |
+| stalls of shared memory | | | 0 of 10 | 0 of 5 |
+| `promised --protected --rounds 3` | | | | 0 of 113 |
+| **in all, 607** | **2 of 125** | **2 of 129** | **4 of 120** | **0 of 233** |
+
+No job gave a wrong output, and every one was paged.
+
+## Every kill
+
+| Linux | lists | `memory.high` | fault | job | limit, MiB | under writeback | inactive, active |
+|---|---|---|---|---|---|---|---|
+| 7.3 | MGLRU | no | none | 2 threads, huge pages | 68 | 0 | 0, 68 |
+| 7.3 | MGLRU | no | none | 64 threads, huge pages | 192 | 4 | 94, 0 |
+| 6.12 | MGLRU | yes | none | 64 threads, huge pages | 192 | 6 | 0, 33 |
+| 7.3 | MGLRU | yes | stopped | 256 threads, huge pages | 576 | 87 | 346, 62 |
+| 6.12 | classic | no | none | 1 thread, shared | 64 | 6.9 | 0.1, 63.5 |
+| 7.3 | classic | no | none | 1 thread, shared | 64 | 6.9 | 0.1, 63.5 |
+| 7.3 | classic | no | stopped | 1 thread, all active | 64 | 0.2 | 0, 63.6 |
+| 6.12 | classic | no | stopped | 64 threads, all active | 80 | 29 | 49, 24 |
+
+The figures are from the kernel's reports. The causes below are read from those and from 7.3's source, and were not traced. The last kill is not explained.
+
+**MGLRU** gives up with pages still on its lists. In the first kill it had scanned none: all were in the youngest generation, which suggests a race in aging.
+`memory.high` is no cure with huge pages, since a few threads that each take 2 MiB pass its margin before any is slowed.
+
+**The classic lists** were thought safe, since a thread that meets a full queue sleeps, and uses none of its 16 retries. That holds only if reclaim starts enough writes to fill the queue.
+Once the inactive list is empty, `shrink_lruvec` moves only 32 pages to it at each step. All retries together then start a few MiB, the queue has room, and the job is killed within milliseconds. Nothing in that depends on the limit.
+Shared memory and tmpfs files that are used twice get there. Under `memory.high` each new batch of pages brings 16 more retries.
+
+## Under the least limit
+
+Against a stopped server, over all settings. `memory.high` makes no difference here: 7 of 17 were killed with it, and 12 of 22 without.
+
+| limit, MiB | 16 | 32 | 48 | 64 |
+|---|---|---|---|---|
+| 1 thread | 5 of 5 | 5 of 8 | 1 of 6 | |
+| 64 threads | | 1 of 4 | 0 of 4 | 0 of 3 |
+| 64 threads, huge pages | | 2 of 2 | 2 of 2 | 3 of 5 |
+
+In each, the job's pages were in the queues or in the hands of reclaiming threads. With huge pages and 64 threads, nothing between 64 and 192 MiB was tried.
+
+## When `swap_size` runs out
+
+With no free slot the kernel starts no write, so nothing makes a job wait, and it is killed within its allowance. A full *pool* is different: the write is queued, and the job sleeps.
+
+| a neighbour with an allowance of 128 MiB fills a tmpfs file with | `swap_size` | the pool | a job with an allowance of 64 MiB |
+|---|---|---|---|
+| random bytes | 64M | ample | is killed |
+| random bytes | 256M | 80 MiB | waits, and ends well once the neighbour has gone |
+| zeros | 96M | 80 MiB | is killed |
+| zeros | 256M | 80 MiB | ends well |
+
+Each ran once, on 6.12. The last three are in `gate/test_gate`.
+
+So the mechanism is a number and no code: `swap_size` covers every allowance, and `borrow_limit` and `disk_limit` bound what is stored. Slots that are not used borrow nothing.
+It is not enough that the pool is smaller than `swap_size`, since a page of zeros takes a slot and is never written. An allowance of `max` cannot be covered.
+
+The pool must also hold one job's whole allowance. Under a stall the kernel queues far more than the job is over by, and with 32 MiB of room a job that was 24 MiB over waited for good.
+
+## Wrong turns
+
+- Four guests of four processors on five cores made a trial take a minute: each page-out waits for processors that are not running. A series meant to provoke MGLRU's race was given up for that, after 15 trials.
+- A burst with a healthy device was expected to page what it was over by. It pages up to its whole limit, since reclaim goes on until some write has ended.
+- Stalls of plain shared memory did not bring the classic lists' kill back, in 15 trials. A memfd whose pages are each read twice did.
