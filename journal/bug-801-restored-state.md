@@ -53,7 +53,7 @@ was an upgrade or a copy. Refusing both needs no guess. The witness in the folde
 
 | option | |
 |---|---|
-| **Only the witness in the folder** | Chosen. About 200 lines go, and half of the witnesses' stores for each cell. |
+| **Only the witness in the folder** | Chosen. About 240 lines go, and half of the witnesses' stores for each cell. |
 | Only the segment | A device that restarts in a new IPC namespace, as a container does, would lose its volume. |
 | Both, either sufficing | A segment goes stale while the volume runs in another namespace, and then vouches for an old copy. It would need a third sign to tell. |
 

@@ -121,7 +121,7 @@ class Slabs {
   mutable Fd last_file_;
 };
 
-// Returns how long that took. A donor that reclaims has real-time priority too.
+// Returns how long that took.
 Duration for_each_slab(const Slabs& slabs, void (Slabs::*work)(size_t) const, uint32_t threads) {
   const Instant start = monotonic_now();
   std::atomic<size_t> next = 0;

@@ -19,5 +19,6 @@ int main(int argc, char** argv) {
     bench::add_block_command(program);
     bench::add_load_command(program);
     bench::add_freeing_command(program);
+    bench::add_sending_command(program);
   });
 }

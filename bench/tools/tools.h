@@ -13,6 +13,7 @@ void add_library_command(Command program);
 void add_block_command(Command program);
 void add_load_command(Command program);
 void add_freeing_command(Command program);
+void add_sending_command(Command program);
 
 // An object with the count and the quantiles in microseconds.
 std::string to_json(const Histogram& latencies);
