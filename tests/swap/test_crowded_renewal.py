@@ -11,7 +11,7 @@ pytestmark = [pytest.mark.guest, pytest.mark.long, pytest.mark.timeout(660)]
 
 def play(scene, kernel="6.12", processors=2, **options):
     scenes = "".join((HERE / name).read_text() for name in ("unswept.sh", "crowded_renewal.sh"))
-    cluster = ["--slab", "256K", "--delay-us", "0", "--set", 'engine="swap"\ndisk_limit="0"']
+    cluster = ["--slab", "256K", "--delay-us", "0", "--set", 'engine="swap"\ndisk_limit="0"\nreserve_percent=0']
     return run_checks("sweep.sh", scenes + scene, kernel, ["nbd" if kernel == "6.1" else "ublk"],
                       processors=processors, seconds=600, cluster=cluster, **options)
 

@@ -11,7 +11,7 @@ pytestmark = [pytest.mark.guest, pytest.mark.timeout(660)]
 
 def play(scene, kernel="6.12", lend="256M", processors=2, **options):
     commands = "".join((HERE / name).read_text() for name in ("unswept.sh", "renewal.sh")) + scene
-    cluster = ["--slab", "256K", "--lend", lend, "--delay-us", "0", "--set", 'engine="swap"\ndisk_limit="0"']
+    cluster = ["--slab", "256K", "--lend", lend, "--delay-us", "0", "--set", 'engine="swap"\ndisk_limit="0"\nreserve_percent=0']
     status = run_checks("sweep.sh", commands, kernel, ["nbd" if kernel == "6.1" else "ublk"],
                         processors=processors, seconds=600, cluster=cluster, **options)
     known_failure_if(status == BUG_SHOWS)
