@@ -1,9 +1,11 @@
 """Both ends of the wire protocol, written from docs/wire-format.md alone, for playing the enemy."""
 
+import contextlib
 import hmac
 import os
 import socket
 import struct
+import threading
 from collections import namedtuple
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -156,3 +158,30 @@ class Callee(Line):
         self.secure(session_secret(root, key, self.token), "donor", "borrower")
         self.send(WELCOME, body=struct.pack("<128s128s", name, rack) + host_proof
                   + b"".join(struct.pack("<II", slab, 0) for slab in slabs))
+
+
+class FakeDonor:
+    """Kills a host's agent and takes its calls. Each goes to `serve`, on a thread of its own."""
+
+    def __init__(self, host, serve):
+        address = address_of(host.status()["listen"])
+        host.kill()
+        self._listener = socket.create_server(address)
+        self._connections = []
+        threading.Thread(target=self._accept, args=[serve], daemon=True).start()
+
+    def close(self):
+        for connection in self._listener, *self._connections:
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+        self._listener.close()
+
+    def _accept(self, serve):
+        def take_call(connection):
+            with connection, contextlib.suppress(OSError):
+                serve(connection)
+
+        with contextlib.suppress(OSError):
+            while connection := self._listener.accept()[0]:
+                self._connections.append(connection)
+                threading.Thread(target=take_call, args=[connection], daemon=True).start()

@@ -1,10 +1,7 @@
 """A host's key lasts as long as its disk, and no other host can claim it."""
 
-import contextlib
 import shutil
-import socket
 import struct
-import threading
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
@@ -76,23 +73,15 @@ def test_donors_that_start_without_their_disks_for_a_while_cost_no_page(start_cl
 
 
 def test_a_donor_that_replays_anothers_proof_gets_no_slab(cleanup, cluster, secret, proof_of, start_device):
-    stolen, address = proof_of(cluster[1]), wire.address_of(cluster[2].status()["listen"])
-    cluster[2].kill()
-    listener = cleanup.enter_context(socket.create_server(address))
-    cleanup.callback(listener.shutdown, socket.SHUT_RDWR)
-    kinds = set()
+    stolen, kinds = proof_of(cluster[1]), set()
 
-    def serve():
-        with contextlib.suppress(OSError):
-            while connection := listener.accept()[0]:
-                with connection, contextlib.suppress(OSError):
-                    line = wire.Callee(connection, secret, b"spillway\5\0\0\0", host_proof=stolen)
-                    while frame := line.receive():
-                        kinds.add(frame.kind)
-                        line.send(wire.REPLY, body=struct.pack("<5Q", MIB, GIB, 0, GIB, 0),
-                                  request=frame.request)
+    def serve(connection):
+        line = wire.Callee(connection, secret, b"spillway\5\0\0\0", host_proof=stolen)
+        while frame := line.receive():
+            kinds.add(frame.kind)
+            line.send(wire.REPLY, body=struct.pack("<5Q", MIB, GIB, 0, GIB, 0), request=frame.request)
 
-    threading.Thread(target=serve, daemon=True).start()
+    cleanup.callback(wire.FakeDonor(cluster[2], serve).close)
     device = start_device(cluster[0], MIB)
     data = device.fill()
     wait_until(lambda: "claims a host's key" in device.log.read_text(), "it has been found out")

@@ -4,7 +4,6 @@ import contextlib
 import os
 import socket
 import struct
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,46 +13,29 @@ from harness import GIB, MIB, wait_until, wire
 from harness.checks import assert_same
 
 
-class Enemy:
+class Enemy(wire.FakeDonor):
     """Takes a host's place, claims to be the emptiest donor of all, and keeps nothing."""
 
     def __init__(self, host, secret, pause=0, made_up_slabs=0):
         address = wire.address_of(host.status()["listen"])
         with socket.create_connection(address) as genuine:
             self._greeting = wire.Line(genuine).take(12)
-        host.kill()
-        self._listener = socket.create_server(address)
         self._secret, self._pause = secret, pause
         self._slabs = range(1000, 1000 + made_up_slabs)
-        self._connections = []
         self.tokens = set()
         self.written = b""
-        threading.Thread(target=self._accept, daemon=True).start()
-
-    def close(self):
-        self._listener.shutdown(socket.SHUT_RDWR)
-        self._listener.close()
-        for connection in self._connections:
-            with contextlib.suppress(OSError):
-                connection.shutdown(socket.SHUT_RDWR)
-
-    def _accept(self):
-        with contextlib.suppress(OSError):
-            while connection := self._listener.accept()[0]:
-                self._connections.append(connection)
-                threading.Thread(target=self._serve, args=[connection], daemon=True).start()
+        super().__init__(host, self._serve)
 
     def _serve(self, connection):
-        with connection, contextlib.suppress(OSError):
-            line = wire.Callee(connection, self._secret, self._greeting, self._slabs)
-            self.tokens.add(line.token)
-            while frame := line.receive():
-                time.sleep(self._pause)
-                self.written += frame.payload
-                load = struct.pack("<5Q", MIB, 1024 * GIB, 0, 1024 * GIB, 0)
-                extents = wire.EXTENT.iter_unpack(frame.body) if frame.kind == wire.READ else []
-                line.send(wire.REPLY, frame.slab, load * (frame.kind in (wire.PING, wire.LEASE)),
-                          os.urandom(sum(size for _, size in extents)), frame.request)
+        line = wire.Callee(connection, self._secret, self._greeting, self._slabs)
+        self.tokens.add(line.token)
+        while frame := line.receive():
+            time.sleep(self._pause)
+            self.written += frame.payload
+            load = struct.pack("<5Q", MIB, 1024 * GIB, 0, 1024 * GIB, 0)
+            extents = wire.EXTENT.iter_unpack(frame.body) if frame.kind == wire.READ else []
+            line.send(wire.REPLY, frame.slab, load * (frame.kind in (wire.PING, wire.LEASE)),
+                      os.urandom(sum(size for _, size in extents)), frame.request)
 
 
 @pytest.mark.sanitized

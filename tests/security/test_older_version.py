@@ -3,7 +3,6 @@
 import collections
 import contextlib
 import os
-import socket
 import struct
 import threading
 
@@ -19,15 +18,11 @@ REPORT = struct.Struct("<II")
 VOLUME_REPORT = struct.Struct("<3Q")
 
 
-class OlderDonor:
+class OlderDonor(wire.FakeDonor):
     """Takes a host's place, and serves one volume as a donor of version 5 does."""
 
     def __init__(self, host, secret):
-        address = wire.address_of(host.status()["listen"])
-        host.kill()
-        self._listener = socket.create_server(address)
         self._secret, self._name = secret, host.name.encode()
-        self._connections = []
         self._lock = threading.Lock()
         self._owner = None
         self.slabs = {}
@@ -35,13 +30,7 @@ class OlderDonor:
         self.unparked = 0
         self.served = collections.Counter()
         self.not_understood = []
-        threading.Thread(target=self._accept, daemon=True).start()
-
-    def close(self):
-        for connection in self._listener, *self._connections:
-            with contextlib.suppress(OSError):
-                connection.shutdown(socket.SHUT_RDWR)
-        self._listener.close()
+        super().__init__(host, self._serve)
 
     def park(self):
         with self._lock:
@@ -49,24 +38,17 @@ class OlderDonor:
             for slab in self.parked:
                 self._owner.send(wire.NOTICE, body=REPORT.pack(slab, wire.PARKED))
 
-    def _accept(self):
-        with contextlib.suppress(OSError):
-            while connection := self._listener.accept()[0]:
-                self._connections.append(connection)
-                threading.Thread(target=self._serve, args=[connection], daemon=True).start()
-
     def _serve(self, connection):
-        with connection, contextlib.suppress(OSError):
-            line = wire.Callee(connection, self._secret, b"spillway\5\0\0\0", list(self.slabs),
-                               self._name, self._name)
-            if line.role_and_version == wire.OWNER:
-                self._owner = line
-            elif line.role_and_version > wire.WITNESS:
-                self.not_understood.append(f"role {line.role_and_version}")
-            while frame := line.receive():
-                with self._lock:
-                    self.served[frame.kind] += 1
-                    line.send(wire.REPLY, frame.slab, *self._answer(line, frame), frame.request)
+        line = wire.Callee(connection, self._secret, b"spillway\5\0\0\0", list(self.slabs),
+                           self._name, self._name)
+        if line.role_and_version == wire.OWNER:
+            self._owner = line
+        elif line.role_and_version > wire.WITNESS:
+            self.not_understood.append(f"role {line.role_and_version}")
+        while frame := line.receive():
+            with self._lock:
+                self.served[frame.kind] += 1
+                line.send(wire.REPLY, frame.slab, *self._answer(line, frame), frame.request)
 
     def _answer(self, line, frame):
         """The reply's body and payload."""
