@@ -395,7 +395,7 @@ void Mover::end_pass(Instant now) {
         now + kShortestRest * bit(std::min(stripe.failed_passes++, kMaxRestDoublings));
   }
   // If the better stripes are old ones, no lease has closed it, and it would take each late write.
-  if (job_->seeks_better_grade() && job_->has_deadline() && layout_.room(job_->floor) > 0) {
+  if (job_->seeks_better_grade() && layout_.room(job_->floor) > 0) {
     layout_.close_grades_below(job_->floor);
   }
   begin(std::nullopt);

@@ -183,6 +183,31 @@ TEST_P(ShortOfARack, ThatTheClusterDoesNotHaveIsNotDegraded) {
   EXPECT_TRUE(volume.becomes_whole(5s));
 }
 
+TEST_P(ShortOfARack, ThatHasReturnedIsLeftThoughPagesKeepBeingRewritten) {
+  VolumeOptions options = cluster.volume_options(GetParam());
+  CheckedVolume volume(cluster, options);
+  const uint32_t pages = 4 * kTestSlabPages * options.protection.data;
+  sim::World& world = cluster.world();
+  world.conditions.latency = 3ms;  // So that some writes are always in flight.
+  const auto rewrite_for = [&](Duration duration) {
+    for (const Instant end = world.now() + duration; world.now() < end; world.run_for(2ms)) {
+      volume.start_write(CheckedVolume::range(world.random().below(pages / 4) * 4, 4));
+    }
+  };
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, pages)));
+  cluster.machine(0).pause();
+  cluster.machine(racks).pause();
+  rewrite_for(8s);
+  ASSERT_GT(volume.stats().crowded_bytes, 0);
+  cluster.machine(0).resume();
+  cluster.machine(racks).resume();
+  rewrite_for(15s);
+  for (int sample = 0; sample < 10; ++sample) {
+    rewrite_for(100ms);
+    ASSERT_EQ(volume.stats().degraded_bytes, 0);
+  }
+}
+
 TEST_P(ShortOfARack, BecauseAHolderHasMovedIsDegradedUntilThePagesHaveSpread) {
   for (size_t i = racks; i < cluster.size(); ++i) {
     cluster.donor(i).set_offer(0);
