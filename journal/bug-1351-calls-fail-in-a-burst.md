@@ -9,5 +9,6 @@ With `GLIBC_TUNABLES=glibc.pthread.rseq=0` no run got that signal, and `mmap` fa
 **Cause,** by the kernel's source. It is that of bug 440: `oom_kill_disable` makes only a program's own faults wait. A charge for the kernel's record of a mapping
 is tried 16 times, and other threads can take the room each time.
 
-**Tests.** On cgroup v1, `swap/test_program_hazards` runs the hazards without rseq, and counts a call that fails with `ENOMEM` or `EFAULT` as an expected failure.
+**Tests.** On cgroup v1, `swap/test_program_hazards` runs the hazards without rseq, and counts a call that fails with `ENOMEM` or `EFAULT` as an expected failure,
+unless the host has lost a page. The 21 in `NEVER_EXCUSED` keep rseq and have no excuse.
 In `swap/test_hazards_in_guests`, the same flood must pass on cgroup v2, with rseq.

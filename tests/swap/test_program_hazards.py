@@ -18,6 +18,15 @@ from swap.hazards import HAZARD_LIMIT_MIB, SCENES_THAT_FIT, WITHOUT_RSEQ_ON_V1, 
 pytestmark = [pytest.mark.swap, pytest.mark.shares_cluster]
 
 NO_ROOM_FOR_A_CALL = re.compile(r"FAILED .*: (Cannot allocate memory|Bad address)\n")
+# Nothing bursts beside the calls of these, so they run with rseq and have no excuse on cgroup v1 either.
+NEVER_EXCUSED = {
+    "ring_writes_and_reads_cold_pages", "a_registered_buffer_stays_the_programs_memory", "guard_through_a_ring",
+    "unregister_what_was_never_registered", "move_cold_pages_with_own_userfaultfd",
+    "own_userfaultfd_beside_cold_pages", "moves_under_a_debugger", "process_vm_between_cold_pages",
+    "pagemap_shows_cold_pages", "shared_anonymous", "shared_memfd", "shared_tmpfs", "shared_system_v",
+    "vmsplice_from_cold_pages", "direct_io_on_cold_pages", "fork_and_both_write", "mremap_grow_and_shrink",
+    "huge_pages", "seccomp_kills_on_ioctl", "one_large_populate", "one_large_read",
+}
 ALSO_LINKED_STATICALLY = ["write_then_read", "brk_shrinks_and_grows", "static_data", "fork_and_both_write",
                           "thread_stacks", "exec_forgets_pages"]
 ONE_LARGE_FALLOCATE = """
@@ -30,8 +39,11 @@ except OSError as error:
 
 
 def expect_pass(contain, limit_mib, *command):
-    outcome = contain(limit_mib * MIB, *WITHOUT_RSEQ_ON_V1, *command).finish()
-    if not V2 and NO_ROOM_FOR_A_CALL.match(outcome.log) and "wrong data" not in outcome.log:
+    may_burst = not V2 and command[1] not in NEVER_EXCUSED
+    container = contain(limit_mib * MIB, *(WITHOUT_RSEQ_ON_V1 if may_burst else ()), *command)
+    outcome = container.finish()
+    if may_burst and NO_ROOM_FOR_A_CALL.match(outcome.log) and "wrong data" not in outcome.log:
+        assert container.host.status()["totals"]["pages_lost"] == 0  # A call that meets one gets EFAULT too.
         pytest.xfail("bug 1351: on cgroup v1, a call can fail while other threads burst")
     assert outcome.status == 0 and "FAILED" not in outcome.log
     assert outcome.report["paged_out_bytes"] > 0
