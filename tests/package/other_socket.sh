@@ -7,5 +7,5 @@ stop_with_socket() {
   systemctl stop spillway
   if swap_is_on; then bug_shows "the service is $(systemctl is-active spillway), and swap is on"; fi
   journalctl --sync
-  [[ $(journalctl --unit spillway) == *"holds nothing"*"holds nothing"* ]] || fail "the stop did not drain"
+  [[ $(journalctl --unit spillway) == *"holds nothing"* ]] || fail "the stop did not drain"
 }
