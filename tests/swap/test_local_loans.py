@@ -137,8 +137,13 @@ def test_all_that_a_slow_disk_allows_is_back_in_time_with_no_donor(cleanup, clus
         puppet.do("grow 80")
     # The agent may have measured the disk before it was slowed, and has to notice.
     wait_until(lambda: 0 < host.status()["local_return_bytes_per_second"] < 1.5 * rate, "the agent knows the disk")
-    wait_until(lambda: rate // 2 < host.status()["local_lent_bytes"] <= host.status()["local_offer_bytes"],
-               "they have loans")
+
+    def have_all_that_is_offered():
+        status = host.status()
+        offer = status["local_offer_bytes"]
+        return max(rate // 2, 0.9 * offer) < status["local_lent_bytes"] <= offer
+
+    wait_until(have_all_that_is_offered, "they have all that the agent will lend")
     for puppet in puppets:
         puppet.do(f"grow {limit_of(puppet) // MIB - 96}")
         puppet.send("write check")
