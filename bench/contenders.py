@@ -41,7 +41,7 @@ class Trial:
     protection: str
     options: tuple = ()  # More for `spillway run`.
     settings: dict = field(default_factory=dict)  # More for every agent.toml.
-    cores: tuple = ()  # If any, the job and its pager get only these, and the agents the rest.
+    cores: tuple = ()  # If any, the job gets only these, and the agents the rest.
 
     def start_cluster(self, program=SPILLWAY):
         rest = self.cores and sorted(os.sched_getaffinity(0) - set(self.cores))
@@ -91,23 +91,14 @@ def _kill_a_donor_near_the_peak(trial, cluster, container):
     return True
 
 
-def _swap_engine_usage(host):
-    """The server and the agent, which has the adviser, stand where the other engine has a pager."""
-    return {"pager_cpu_seconds": cpu_seconds(machine_swap.server_pid()) + cpu_seconds(host.pid)}
-
-
 def _turn_swap_on(host):
     """A real host has it on from the start. A modelled one waits for its first container."""
     host.command("run", "--memory", GIB, "--", "true")
 
 
-def run_spillway(trial, program=SPILLWAY, kill_donor=False, engine=None):
-    may_swap = engine != "userfaultfd"  # Another build may have another default.
-    trial = replace(trial, settings={"engine": engine} | trial.settings)
-    with (machine_swap.reserved() if may_swap else contextlib.nullcontext(),
-          trial.start_cluster(program) as cluster):
-        if may_swap:
-            _turn_swap_on(cluster[0])
+def run_spillway(trial, program=SPILLWAY, kill_donor=False):
+    with machine_swap.reserved(), trial.start_cluster(program) as cluster:
+        _turn_swap_on(cluster[0])
         idle = {host: agent_usage(host) for host in cluster.hosts[1:]}
         start = time.monotonic()
         with Container(cluster[0], trial.limit, trial.command, trial.protection,
@@ -123,19 +114,18 @@ def run_spillway(trial, program=SPILLWAY, kill_donor=False, engine=None):
         if kill_donor and not killed:
             verdict["failure"] = verdict["failure"] or "ended before the kill"
         usage = usage_since(idle)
-        if outcome.report.get("engine") == "swap":
-            usage |= _swap_engine_usage(cluster[0])
+        usage["pager_cpu_seconds"] = cpu_seconds(machine_swap.server_pid()) + cpu_seconds(cluster[0].pid)
     return outcome.report | verdict | usage | {"seconds": seconds, "log": outcome.log}
 
 
-def run_with_local_loan(trial, engine=None):
+def run_with_local_loan(trial):
     """The job's own host has memory to spare, and lends it.
 
     The job is shown a total, or Node.js would size its young generation for the resident size.
     """
     total = ["--total", str(TOTAL_OVER_LIMIT * trial.limit)]
     return run_spillway(replace(trial, settings={"lend_locally": "8G"} | trial.settings,
-                                options=[*total, *trial.options]), engine=engine)
+                                options=[*total, *trial.options]))
 
 
 def run_on_tuned_host(trial):

@@ -13,7 +13,6 @@ import random
 import shlex
 import sys
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -40,10 +39,8 @@ def parse_options():
         help=f"any of {', '.join([*KINDS, *PROGRAMS])}")
     add("--overrun", type=float, default=1.2, help="peak over limit")
     add("--repeats", type=int, default=1, help="runs of each contender, taken in turn")
-    add("--engine", choices=("swap", "userfaultfd"),
-        help="this build's, if not its default; swap is on for the whole machine during each run")
     add("--against", type=named_build, action="append", default=[], metavar="[NAME=]BUILD",
-        help="also time this program, build directory or commit, with its default engine")
+        help="also time this program, build directory or commit")
     add("--rivals", default="none",
         help=f"any of {','.join([OWN_SPILL, *RIVALS])}; all but the first turn swap on for the "
              "whole machine, and the last two can hang it")
@@ -53,7 +50,7 @@ def parse_options():
     add("--kill-donor", action="store_true", help="also run with a donor killed near the peak")
     add("--local-loan", action="store_true", help="also run on a host with `lend_locally` set")
     add("--confine", action="store_true",
-        help="give the job and its pager as many cores as the job has threads; donors the rest")
+        help="give the job as many cores as it has threads; the agents get the rest")
     add("--link-gbit", type=float, help="model each host's link at this many Gbit/s")
     add("--delay-us", type=int, default=10, help="added to each round trip")
     add("--protection", help="as for `spillway run`")
@@ -62,7 +59,6 @@ def parse_options():
     add("--percent", type=int, default=100, help="size of the programs' data")
     add("--seed", type=int, help="else a fresh one, or 1 with --reuse")
     add("--patience", type=float, default=20, help="the slowdown at which a run is cut off")
-    add("--parallel", type=int, default=1, help="programs at a time: quicker and noisier")
     add("--reuse", action="store_true",
         help="pair with an unconstrained run kept from an earlier call: quicker and noisier")
     add("--json", type=Path, default=ROOT / "build" / "jobs.json", help="where every figure goes")
@@ -74,10 +70,6 @@ def parse_options():
     if unknown := (set(options.programs) - {*KINDS, *PROGRAMS}
                    | set(options.rivals) - {OWN_SPILL, *RIVALS}):
         parser.error(f"unknown: {', '.join(unknown)}")
-    options.engine = options.set.pop("engine", options.engine)
-    swaps = options.engine != "userfaultfd" or set(options.rivals) & set(RIVALS)
-    if options.parallel > 1 and (options.confine or swaps):
-        parser.error("--parallel needs --engine userfaultfd, and goes with neither --confine nor a rival's swap")
     options.workloads = [workload for workload in PROGRAMS.values()
                          if {workload.name, workload.kind} & set(options.programs)]
     most_threads = max(workload.threads for workload in options.workloads)
@@ -88,16 +80,15 @@ def parse_options():
 
 def contenders_for(workload, options):
     """Maps each name to a function that runs a trial."""
-    ours = partial(run_spillway, engine=options.engine)
-    contenders = {} if options.no_spillway else {"spillway": ours}
+    contenders = {} if options.no_spillway else {"spillway": run_spillway}
     if contenders and options.set.get("huge_page_size") and not options.reuse:
         contenders[TUNED_HOST] = run_on_tuned_host
     for name, program in options.against:
         contenders[name] = partial(run_spillway, program=program)
     if options.kill_donor:
-        contenders["donor-killed"] = partial(ours, kill_donor=True)
+        contenders["donor-killed"] = partial(run_spillway, kill_donor=True)
     if options.local_loan:
-        contenders["local-loan"] = partial(run_with_local_loan, engine=options.engine)
+        contenders["local-loan"] = run_with_local_loan
     for rival in options.rivals:
         if rival != OWN_SPILL:
             contenders[rival] = partial(run_swap, rival=rival)
@@ -163,18 +154,15 @@ def print_progress(result, contender, run):
 
 def main():
     options = parse_options()
-    shown = ("engine", "overrun", "seed", "percent", "delay_us", "link_gbit", "confine",
-             "protection", "run_options", "set", "parallel", "reuse")
+    shown = ("overrun", "seed", "percent", "delay_us", "link_gbit", "confine",
+             "protection", "run_options", "set", "reuse")
     settings = {name: getattr(options, name) for name in shown if getattr(options, name)}
     settings |= {"kernel": platform.release(), "cores": len(os.sched_getaffinity(0))}
     results = {"settings": settings, "programs": []}
     options.json.parent.mkdir(parents=True, exist_ok=True)
-    # One at a time stays on the main thread, so that Ctrl-C turns swap off and stops the cluster.
-    with ThreadPoolExecutor(options.parallel) as pool:
-        each = pool.map if options.parallel > 1 else map
-        for program in filter(None, each(partial(measure, options=options), options.workloads)):
-            results["programs"].append(program)
-            options.json.write_text(json.dumps(results, indent=1))
+    for program in filter(None, map(partial(measure, options=options), options.workloads)):
+        results["programs"].append(program)
+        options.json.write_text(json.dumps(results, indent=1))
     if not results["programs"]:
         return "none of these contenders can run these programs"
     report.show(results, options.plot)

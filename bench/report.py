@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness import GIB, MIB
+from harness import GIB
 
 from . import slowdown
 from .catalog import KINDS
@@ -31,7 +31,7 @@ class Figure:
     adds_up: bool = False
 
     def of_run(self, run):
-        """Not a number where the run's engine cannot know the figure."""
+        """Not a number where the figure cannot be known."""
         return self.compute(_nulls_as_nan(run))
 
     def show(self, value):
@@ -53,16 +53,13 @@ def _cpu_share(heading, key):
 SLOWDOWN = Figure("slowdown", ".2f", slowdown.of_run)
 PAGED_IN = _gib("GiB in", "paged_in_bytes")
 DONOR_DISKS = _gib("donors' disks", "donor_disk_bytes")
-PAGER_CPU = _cpu_share("CPU engine", "pager_cpu_seconds")
+PAGER_CPU = _cpu_share("CPU agent+server", "pager_cpu_seconds")
 FIGURES = [
     SLOWDOWN, PAGER_CPU, _cpu_share("donors", "donor_cpu_seconds"),
     _cpu_share("job", "job_cpu_seconds"),
-    PAGED_IN, _gib("out", "paged_out_bytes"), _gib("unchanged", "evicted_unchanged_bytes"),
-    _gib("zero-filled", "zero_filled_bytes"), DONOR_DISKS,
+    Figure("overrun", ".2f", lambda run: run["peak_total_bytes"] / run["limit_bytes"]),
+    PAGED_IN, _gib("out", "paged_out_bytes"), DONOR_DISKS,
     Figure("faults", ".0f", lambda run: run["faults"], adds_up=True),
-    Figure("µs p50", ".0f", lambda run: run["fault_wait_us"]["p50"]),
-    Figure("p99", ".0f", lambda run: run["fault_wait_us"]["p99"]),
-    Figure("pager MiB", ".0f", lambda run: run["pager_peak_rss_bytes"] / MIB),
 ]
 
 
@@ -79,7 +76,7 @@ def one_line(program, contender, run):
     if "faults" not in run:
         return line
     return " ".join([line, *(f"{figure.heading} {figure.show(figure.of_run(run))}"
-                             for figure in FIGURES[1:-1])])
+                             for figure in FIGURES[1:])])
 
 
 def _by_kind(programs):
@@ -92,7 +89,7 @@ def _geomean(values):
 
 
 def _paged(programs, contender):
-    """Those that the contender finished under a pager."""
+    """Those that the contender finished under Spillway."""
     return [program for program in programs
             if any("faults" in run for run in slowdown.finished(program, contender))]
 

@@ -9,7 +9,7 @@
 #include "adviser/same_limit_watch.h"
 #include "adviser/settings.h"
 #include "adviser/tier_policy.h"
-#include "readahead/pressure.h"
+#include "policy/pressure.h"
 
 namespace spillway::adviser {
 
@@ -18,6 +18,7 @@ struct HostOptions {
   bool lends_locally = false;
   Path host_settings;              // The ledger of what turning swap on has changed.
   Path swap_off_pid;               // Locked while the swap is being turned off: see Homecoming.
+  Path unreadable_mark;            // Exists while some page in swap is lost or out of reach.
   std::function<bool()> has_swap;  // Called on the adviser's thread.
 };
 
@@ -40,7 +41,7 @@ class AdvisedContainer {
   bool is_released() const { return is_released_; }
   Instant next_look() const { return next_look_; }
   // Returns false once the cgroup or its record has been removed, and this object can go.
-  bool look(Instant now, bool swap_is_nearly_full);
+  bool look(Instant now, bool swap_is_nearly_full, bool is_kept_roomy = false);
 
   // The most that it may hold of a local loan from now on.
   void grant(uint64_t bytes);
@@ -50,7 +51,7 @@ class AdvisedContainer {
   void withhold(uint64_t bytes) { withheld_ = bytes; }
   const Path& path() const { return cgroup_->path(); }
   ContainerStatus status() const;
-  readahead::Pressure pressure() const;
+  policy::Pressure pressure() const;
 
   // Gives the cgroup its own settings back. If that succeeds, only destroy this object.
   Status let_go();
@@ -119,7 +120,7 @@ class AdvisedContainer {
   bool has_dropped_caches_ = false;
   bool is_swap_closed_ = false;
   bool is_being_killed_ = false;
-  bool has_started_aging_ = false;
+  bool is_coming_home_ = false;
   Instant next_look_{};
   Instant usage_read_at_{};
   Instant saved_at_{};

@@ -40,15 +40,15 @@ struct Observation {
   Charges charges;
   Usage usage;  // It may be some milliseconds older.
   bool swap_is_nearly_full = false;
+  bool is_kept_roomy = false;  // By policy::Eviction, whose choice is better than the kernel's.
 };
 
 enum class Verdict : uint8_t { kLive, kPastTotal, kCannotBePaged };
 
 struct Advice {
   Verdict verdict = Verdict::kLive;
-  bool is_full = false;      // Even without page cache.
-  bool has_no_room = false;  // It is spilling, and has little free beyond its headroom.
-  unsigned reclaimers = 0;   // How many threads should be reclaiming from it.
+  bool is_full = false;     // Even without page cache.
+  unsigned reclaimers = 0;  // How many threads should be reclaiming from it.
   // How far to raise the limit at which cgroup v2 kills, because no pages are leaving.
   uint64_t overdraft = 0;
   bool waiting = false;    // It has been held at its limit for so long that people should be told.

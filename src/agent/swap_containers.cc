@@ -42,7 +42,7 @@ SwapContainers::SwapContainers(EventLoop& loop, const AgentConfig& config, SwapH
       adviser_(
           loop, config.socket,
           {config.swap.compressed_tier, config.terms.lends_locally, swap::folder::kHostSettings,
-           swap::folder::kOffPid, [&swap] { return swap.is_on(); }},
+           swap::folder::kOffPid, swap::folder::kUnreadable, [&swap] { return swap.is_on(); }},
           std::bind_front(&SwapContainers::note_loan, this)) {
   swap_.keep_on_while([this] { return !list().empty(); });
   loans_.bound_by_swap([&swap] {

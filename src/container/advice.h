@@ -8,10 +8,10 @@
 
 namespace spillway {
 
-// madvise() for the process of a pidfd. The kernel may refuse or ignore it.
-inline void advise(const Fd& process, Range range, int advice) {
+// madvise() for the process of a pidfd. False if the kernel refuses; it may also ignore it.
+inline bool advise(const Fd& process, Range range, int advice) {
   const iovec pages{reinterpret_cast<void*>(range.start), range.bytes()};
-  ::process_madvise(process.get(), &pages, 1, advice, 0);
+  return ::process_madvise(process.get(), &pages, 1, advice, 0) >= 0;
 }
 
 }  // namespace spillway

@@ -3,23 +3,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
-#include <span>
 
 #include "base/result.h"
-
-struct btf;
+#include "sweep/kernel_types.h"
 
 namespace spillway::sweep {
-
-// An integer or a pointer inside one of the kernel's structures.
-struct Field {
-  uint32_t bit_offset = 0;
-  uint32_t bits = 64;
-
-  // How many of the structure's bytes it takes to include this field.
-  size_t end() const { return (bit_offset + bits + 7) / 8; }
-  uint64_t in(std::span<const std::byte> structure) const;
-};
 
 // Where this kernel records which swap slots are in use. The names are the kernel's.
 struct SwapLayout {

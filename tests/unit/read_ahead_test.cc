@@ -4,9 +4,9 @@
 #include <numeric>
 #include <random>
 
-#include "readahead/predictor.h"
+#include "policy/readahead/predictor.h"
 
-namespace spillway::readahead {
+namespace spillway::policy {
 namespace {
 
 constexpr size_t kPagesPerMiB = kMiB / kPageSize;
@@ -20,16 +20,11 @@ class ModelProcess : public Memory {
       bring_in(page, State::kMapped);
     }
     page_ins_ = 0;
-    predictor_.set_pressure({.swapped_bytes = (pages - limit) * kPageSize, .is_full = true});
+    predictor_.set_pressure({.swapped_bytes = (pages - limit) * kPageSize});
   }
 
   size_t page_ins() const { return page_ins_; }
   size_t major_faults() const { return major_faults_; }
-
-  void lift_limit() {
-    predictor_.set_pressure({.swapped_bytes = (pages_.size() - limit_) * kPageSize});
-    limit_ = pages_.size();
-  }
 
   void use(size_t page) {
     Fault fault{.process = 1, .address = kStart + page * kPageSize};
@@ -65,14 +60,6 @@ class ModelProcess : public Memory {
     for (const size_t page : pages_of(range)) {
       if (pages_[page].state == State::kSwapped) {
         bring_in(page, State::kCached);
-      }
-    }
-  }
-
-  void evict(pid_t /*process*/, Range range) override {
-    for (const size_t page : pages_of(range)) {
-      if (pages_[page].state == State::kMapped) {
-        swap_out(page);
       }
     }
   }
@@ -188,39 +175,5 @@ TEST_F(ReadAheadTest, AScanIsSoonNoticedAfterRandomUse) {
   EXPECT_LT(process_.major_faults() - kUsed / 4, kUsed / 10);
 }
 
-// It needs a fifth more than its limit.
-class ScanEvictionTest : public testing::Test {
- protected:
-  static constexpr size_t kExcess = 100 * kPagesPerMiB;
-  static constexpr size_t kPages = 6 * kExcess;
-
-  size_t page_ins_of_last_pass(int passes, size_t first, size_t count) {
-    size_t before = 0;
-    for (int pass = 0; pass < passes; ++pass) {
-      before = process_.page_ins();
-      process_.scan(first, count);
-    }
-    return process_.page_ins() - before;
-  }
-
-  ModelProcess process_{kPages, kPages - kExcess};
-};
-
-TEST_F(ScanEvictionTest, ALoopMissesLittleMoreThanItsExcess) {
-  EXPECT_LT(page_ins_of_last_pass(4, 0, kPages), 2 * kExcess);
-}
-
-TEST_F(ScanEvictionTest, ALoopThatHasShrunkToFitStopsPaging) {
-  page_ins_of_last_pass(4, 0, kPages);
-  EXPECT_EQ(page_ins_of_last_pass(12, 0, kPages / 2), 0);
-  EXPECT_EQ(page_ins_of_last_pass(12, kPages / 2, kPages / 2), 0);
-}
-
-TEST_F(ScanEvictionTest, NothingIsEvictedWhileThereIsRoom) {
-  page_ins_of_last_pass(4, 0, kPages);
-  process_.lift_limit();
-  EXPECT_EQ(page_ins_of_last_pass(2, 0, kPages), 0);
-}
-
 }  // namespace
-}  // namespace spillway::readahead
+}  // namespace spillway::policy

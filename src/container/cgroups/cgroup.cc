@@ -188,6 +188,7 @@ MemoryBreakdown Cgroup::breakdown() const {
           .compressed = field("\ntotal_zswap ", "\nzswap "),
           .swapped_in =
               kPageSize * field("\ntotal_workingset_refault_anon ", "\nworkingset_refault_anon "),
+          .faults = field("\ntotal_pgfault ", "\npgfault "),
           .major_faults = field("\ntotal_pgmajfault ", "\npgmajfault "),
           .name_caches = field("\ntotal_slab_reclaimable ", "\nslab_reclaimable "),
           .kernel = field("\ntotal_kernel ", "\nkernel ") + field("\ntotal_sock ", "\nsock ")};

@@ -25,7 +25,8 @@ struct MemoryBreakdown {
   uint64_t swap_cache = 0;    // Resident, with a copy in swap.
   uint64_t compressed = 0;    // Version 2 only: what zswap holds for it.
   uint64_t swapped_in = 0;    // All that has ever come back from swap.
-  uint64_t major_faults = 0;  // A count, since the cgroup was made.
+  uint64_t faults = 0;        // A count, since the cgroup was made.
+  uint64_t major_faults = 0;  // Likewise.
   uint64_t name_caches = 0;   // Version 2 only: the kernel's caches, as of names and inodes.
   uint64_t kernel = 0;        // Version 2 only: all the kernel's memory, with those and sockets.
 };

@@ -1,0 +1,1 @@
+spillway_library(policy spillway_container spillway_sweep)

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <vector>
+
+#include "policy/eviction/advice.h"
+
+namespace spillway::policy {
+
+// Memory that is being written to swap, known by one of its frames.
+struct Written {
+  uint64_t frame = 0;
+  uint64_t bytes = 0;
+};
+
+struct Outcome {
+  bool is_huge = false;  // It was joined, or left as the huge page that it was.
+  std::vector<Written> written;
+};
+
+// Gives the advice to the kernel, by process_madvise(). It can wait for the swap device.
+Outcome carry_out(const Advice& advice);
+
+}  // namespace spillway::policy

@@ -1,0 +1,179 @@
+#include "policy/eviction/container_evictor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "os/threads.h"
+
+namespace spillway::policy {
+namespace {
+
+constexpr uint64_t kWatchedFromPercent = 40;  // Of the limit.
+// Between steps. Near its limit a container may take this part of the limit meanwhile.
+constexpr Duration kShortestStep = 1ms;
+constexpr Duration kLongestStep = 10ms;
+constexpr uint64_t kTakenPerStepDivisor = 2048;
+constexpr Duration kCountersInterval = 20ms;
+constexpr Duration kPressedFor = 300ms;
+
+// Looking is done in slices, each followed by a rest of some times its own length.
+constexpr size_t kRegionsPerSlice = 256;
+constexpr int kRestWhenPressed = 3;
+constexpr int kRestWhenCalm = 10;
+// A pass begins when the container may have taken this part of its limit, and no sooner than after
+// this part of the time since it last grew or was pressed.
+constexpr uint64_t kTakenPerPassDivisor = 128;
+constexpr int kCalmTimeDivisor = 16;
+constexpr Duration kShortestPass = 4ms;
+constexpr Duration kLongestBusyPass = 100ms;
+constexpr Duration kLongestPass = 10s;
+
+constexpr size_t kMostPendingPageOuts = 6;
+constexpr size_t kMostPendingUpkeep = 64;
+// Advice that waits for a full device holds the lock on the process's mappings meanwhile.
+constexpr uint64_t kMostBytesUnderWay = 32 * kMiB;
+constexpr uint64_t kJoinedEarlyPercent = 10;  // Of the limit.
+
+// The kernel's own choice is likely to be better than a victim of less worth. It also sees memory
+// that we cannot, such as files in a tmpfs, and so is trusted more where there is much of that.
+constexpr Duration kLeastWorth = 20ms;
+constexpr Duration kLeastWorthBesideUnseenMemory = 2s;
+
+}  // namespace
+
+ContainerEvictor::ContainerEvictor(Cgroup cgroup, EvictionTools& tools)
+    : cgroup_(std::move(cgroup)),
+      regions_(cgroup_, tools.tables, tools.frames),
+      written_(tools.frames),
+      page_outs_(tools.page_outs),
+      upkeep_(tools.upkeep) {}
+
+ContainerEvictor::~ContainerEvictor() {
+  if (sent_.all() != 0) {
+    spdlog::info(
+        "the policy paged out {} MiB of huge pages, {} of clean ones and {} of others for {}; the "
+        "kernel chose {}",
+        sent_.huge / kMiB, sent_.clean / kMiB, sent_.small / kMiB, cgroup_.path().string(),
+        planner_.bytes_taken_by_kernel() / kMiB);
+  }
+}
+
+Instant ContainerEvictor::step(const Pressure& pressure, Instant now) {
+  collect_outcomes(now);
+  makes_room_ = false;
+  const uint64_t usage = cgroup_.usage();
+  const bool is_spilling = pressure.swapped_bytes != 0;
+  if (usage < pressure.limit / 100 * kWatchedFromPercent && !is_spilling) {
+    return now + kCountersInterval;
+  }
+  if (now - counters_read_at_ >= kCountersInterval) {
+    read_counters(now);
+  }
+  if (faults_.is_sparse()) {
+    return now + kCountersInterval;
+  }
+  const uint64_t free = find_free_bytes(pressure, usage, now);
+  if (pressure.may_page_out && planner_.resident_bytes() != 0) {
+    const uint64_t headroom = headroom_.wanted(pressure.limit, is_spilling);
+    makes_room_ = free >= headroom || make_room(headroom - free, headroom, now);
+    if (is_pressed(now) && !faults_.is_busy() && page_outs_.count() + upkeep_.count() == 0) {
+      if (const auto join =
+              planner_.take_early_join(pressure.limit / 100 * kJoinedEarlyPercent, now)) {
+        upkeep_.add(*join, now);
+      }
+    }
+  }
+  if (now >= next_look_ && upkeep_.count() < kMostPendingUpkeep) {
+    look(pressure.limit, now);
+  }
+  const uint64_t taken_per_step =
+      is_pressed(now) ? pressure.limit / kTakenPerStepDivisor : pressure.limit;
+  return std::clamp(next_look_, now + kShortestStep,
+                    now + headroom_.time_to_take(taken_per_step, kShortestStep, kLongestStep));
+}
+
+void ContainerEvictor::collect_outcomes(Instant now) {
+  for (const auto& [advice, outcome] : upkeep_.collect()) {
+    planner_.note_end(advice, outcome.is_huge, now);
+  }
+  for (const auto& [advice, outcome] : page_outs_.collect()) {
+    planner_.note_end(advice, outcome.is_huge, now);
+    (outcome.is_huge        ? sent_.huge
+     : advice.needs_writing ? sent_.small
+                            : sent_.clean) += advice.freed_bytes;
+    for (const Written& piece : outcome.written) {
+      written_.add(piece, now);
+    }
+  }
+}
+
+void ContainerEvictor::read_counters(Instant now) {
+  parts_ = cgroup_.breakdown();
+  const double seconds = to_seconds(now - std::exchange(counters_read_at_, now));
+  headroom_.follow(parts_.anonymous + parts_.shared + sent_.all(), seconds);
+  faults_.follow({parts_.faults, parts_.major_faults, parts_.swapped_in / kPageSize}, seconds);
+}
+
+// Cached files count as free, since the kernel drops them. A program runs badly without its code,
+// so mapped ones do not, but they are no reason to page a container that would fit.
+uint64_t ContainerEvictor::find_free_bytes(const Pressure& pressure, uint64_t usage, Instant now) {
+  const uint64_t code =
+      pressure.swapped_bytes == 0 ? 0 : minus_or_zero(parts_.mapped_cache, parts_.shared);
+  const uint64_t used = minus_or_zero(usage, minus_or_zero(parts_.page_cache, code));
+  const uint64_t free = minus_or_zero(pressure.limit, used);
+  if (used > peak_ + pressure.limit / 100) {
+    peak_ = used;
+    grew_at_ = now;
+  }
+  if (headroom_.may_soon_take(free, pressure.limit)) {
+    pressed_at_ = now;
+  }
+  return free;
+}
+
+bool ContainerEvictor::is_pressed(Instant now) const {
+  return now - pressed_at_ < kPressedFor;
+}
+
+// False if it has run out of victims, and half of the headroom is gone.
+bool ContainerEvictor::make_room(uint64_t lacking, uint64_t headroom, Instant now) {
+  const WrittenPages::Bytes written = written_.count(now);
+  const bool sees_most = planner_.resident_bytes() > (parts_.anonymous + parts_.shared) / 4 * 3;
+  while (written.all + page_outs_.freed_bytes() < lacking &&
+         written.under_way + page_outs_.freed_bytes() < kMostBytesUnderWay &&
+         page_outs_.count() < kMostPendingPageOuts) {
+    pressed_at_ = now;
+    const std::optional<Advice> victim =
+        planner_.take_victim(sees_most ? kLeastWorth : kLeastWorthBesideUnseenMemory, now);
+    if (!victim) {
+      return written.all + page_outs_.freed_bytes() + headroom / 2 >= lacking;
+    }
+    page_outs_.add(*victim, now);
+  }
+  return true;
+}
+
+void ContainerEvictor::look(uint64_t limit, Instant now) {
+  if (planner_.is_between_passes()) {
+    const uint64_t earlier = std::exchange(taken_by_kernel_, planner_.bytes_taken_by_kernel());
+    if (taken_by_kernel_ > earlier + kRegionBytes) {
+      written_.forget_those_before(pass_began_at_ - kPressedFor / 3);
+    }
+    pass_began_at_ = now;
+  }
+  const Duration before = thread_cpu_time();
+  const Planner::Mood mood{.is_pressed = is_pressed(now), .may_join = !faults_.is_busy()};
+  for (const Advice& advice : planner_.look(kRegionsPerSlice, mood, now)) {
+    upkeep_.add(advice, now);
+  }
+  next_look_ =
+      now + (thread_cpu_time() - before) * (mood.is_pressed ? kRestWhenPressed : kRestWhenCalm);
+  if (planner_.is_between_passes()) {
+    const Duration calm_for = now - std::max(grew_at_, pressed_at_);
+    const Duration busy =
+        headroom_.time_to_take(limit / kTakenPerPassDivisor, kShortestPass, kLongestBusyPass);
+    next_look_ = std::max(
+        next_look_, pass_began_at_ + std::clamp(calm_for / kCalmTimeDivisor, busy, kLongestPass));
+  }
+}
+
+}  // namespace spillway::policy

@@ -1,0 +1,161 @@
+#include "policy/eviction/planner.h"
+
+#include <algorithm>
+
+namespace spillway::policy {
+namespace {
+
+// Each call shoots down the TLB once, and keeps the process from changing its mappings.
+constexpr unsigned kMostRegionsClearedAtOnce = 8;
+// Pages that are locked, pinned or shared stay, whatever is advised.
+constexpr Duration kRetryAfter = 1s;
+constexpr Duration kHotRegionLookInterval = 200ms;
+constexpr Duration kJoinRetryAfter = 5s;
+// While victims of this worth make up less than this part of the memory, bits are cleared sooner.
+constexpr Duration kGoodWorth = 500ms;
+constexpr uint64_t kStockDivisor = 16;
+constexpr int kHaste = 4;
+
+void add_clearing(RegionId id, std::vector<Advice>& advice) {
+  Advice* const last = advice.empty() ? nullptr : &advice.back();
+  if (last != nullptr && last->kind == Advice::Kind::kClear &&
+      last->regions < kMostRegionsClearedAtOnce &&
+      id == RegionId{last->first.process, last->first.start + last->regions * kRegionBytes}) {
+    ++last->regions;
+  } else {
+    advice.push_back({.kind = Advice::Kind::kClear, .first = id});
+  }
+}
+
+}  // namespace
+
+std::vector<Advice> Planner::look(size_t most, Mood mood, Instant now) {
+  if (is_between_passes()) {
+    listed_ = source_.list();
+    next_ = 0;
+    ++pass_;
+  }
+  std::vector<Advice> advice;
+  for (const size_t end = std::min(listed_.size(), next_ + most); next_ < end; ++next_) {
+    look_at(listed_[next_], mood, now, advice);
+  }
+  if (is_between_passes()) {
+    end_pass();
+  }
+  return advice;
+}
+
+std::optional<RegionSample> Planner::refresh(RegionId id, Region& region, Instant now) {
+  const std::optional<RegionSample> sample = source_.sample(id);
+  region.looked_at = now;
+  region.victim.reset();
+  region.pages = sample ? count_pages(sample->present) : 0;
+  if (!sample) {
+    return sample;
+  }
+  const unsigned swapped = count_pages(sample->swapped);
+  const uint64_t left = minus_or_zero(swapped, std::exchange(region.swapped_pages, swapped));
+  if (!std::exchange(region.was_paged_out, false)) {
+    taken_by_kernel_ += left * kPageSize;
+  } else if (left == 0 && region.pages != 0) {
+    region.page_out_from = now + kRetryAfter;
+  }
+  region.history.observe(*sample, now);
+  if (now >= region.page_out_from) {
+    region.victim = choose_victim(id, *sample, region.history, now >= region.join_from, now);
+  }
+  return sample;
+}
+
+void Planner::look_at(RegionId id, Mood mood, Instant now, std::vector<Advice>& advice) {
+  Region& region = regions_.try_emplace(id, now).first->second;
+  region.pass = pass_;
+  const int haste = mood.is_pressed && stock_bytes_ < resident_bytes_ / kStockDivisor ? kHaste : 1;
+  // Until its bits are cleared, a region that is all in use has nothing more to show.
+  const bool is_known_hot = region.pages == kRegionPages && region.history.idle_chunks() == 0 &&
+                            now - region.looked_at < kHotRegionLookInterval &&
+                            !region.was_paged_out &&
+                            !region.history.is_due_for_clearing(now, haste);
+  if (region.is_busy || is_known_hot) {
+    return;
+  }
+  const std::optional<RegionSample> sample = refresh(id, region, now);
+  if (!sample || !region.history.is_due_for_clearing(now, haste)) {
+    return;
+  }
+  region.is_busy = true;
+  if (mood.may_join && now >= region.join_from && region.history.is_densely_used() &&
+      is_joinable(*sample) && 2 * count_pages(sample->dirty) > kRegionPages) {
+    advice.push_back({.kind = Advice::Kind::kJoin, .first = id});
+  } else {
+    add_clearing(id, advice);
+  }
+}
+
+void Planner::end_pass() {
+  std::erase_if(regions_, [this](const auto& entry) {
+    return entry.second.pass != pass_ && !entry.second.is_busy;
+  });
+  ranked_.clear();
+  resident_bytes_ = stock_bytes_ = 0;
+  for (const auto& [id, region] : regions_) {
+    resident_bytes_ += region.pages * kPageSize;
+    if (region.victim) {
+      ranked_.push_back(*region.victim);
+      stock_bytes_ += region.victim->worth >= kGoodWorth ? region.victim->advice.freed_bytes : 0;
+    }
+  }
+  std::ranges::sort(ranked_, {}, &Victim::worth);
+}
+
+std::optional<Advice> Planner::take_victim(Duration least_worth, Instant now) {
+  while (!ranked_.empty() && ranked_.back().worth >= least_worth) {
+    const Victim ranked = ranked_.back();
+    ranked_.pop_back();
+    Region& region = regions_.at(ranked.advice.first);
+    // It may have been used since it was ranked.
+    if (!region.is_busy && refresh(ranked.advice.first, region, now) && region.victim &&
+        region.victim->worth >= ranked.worth / 2) {
+      region.is_busy = true;
+      return std::exchange(region.victim, std::nullopt)->advice;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Advice> Planner::take_early_join(uint64_t bytes, Instant now) {
+  uint64_t passed = 0;
+  for (auto each = ranked_.rbegin();
+       each != ranked_.rend() && passed < bytes && each->worth >= kGoodWorth; ++each) {
+    passed += each->advice.freed_bytes;
+    if (each->advice.kind != Advice::Kind::kJoinAndPageOut) {
+      continue;
+    }
+    each->advice.kind = Advice::Kind::kPageOutHuge;  // So that it is tried only once.
+    Region& region = regions_.at(each->advice.first);
+    if (!region.is_busy && refresh(each->advice.first, region, now) && region.victim &&
+        region.victim->advice.kind == Advice::Kind::kJoinAndPageOut &&
+        region.victim->advice.chunks == kAllChunks) {
+      region.is_busy = true;
+      return Advice{.kind = Advice::Kind::kJoin, .first = each->advice.first};
+    }
+  }
+  return std::nullopt;
+}
+
+void Planner::note_end(const Advice& advice, bool is_huge, Instant now) {
+  for (unsigned i = 0; i < advice.regions; ++i) {
+    Region& region = regions_.at({advice.first.process, advice.first.start + i * kRegionBytes});
+    region.is_busy = false;
+    if (advice.freed_bytes != 0) {
+      region.was_paged_out = true;
+    } else {
+      region.history.note_cleared(now);
+    }
+    if (advice.joins() && !is_huge) {
+      region.join_from = now + kJoinRetryAfter;
+    }
+  }
+}
+
+}  // namespace spillway::policy

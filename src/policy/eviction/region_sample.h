@@ -1,0 +1,51 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <bit>
+#include <compare>
+
+#include "base/bits.h"
+#include "policy/region.h"
+
+namespace spillway::policy {
+
+// With this many pages a region counts as full, or as used throughout.
+constexpr unsigned kNearlyAllPages = kRegionPages * 7 / 8;
+
+// One region of one process.
+struct RegionId {
+  pid_t process = 0;
+  uintptr_t start = 0;
+
+  auto operator<=>(const RegionId&) const = default;
+};
+
+// What a region's page table said at one moment.
+struct RegionSample {
+  bool is_huge = false;
+  RegionPages present{};
+  RegionPages dirty{};     // Written to since it was mapped. The others have a copy in swap.
+  RegionPages accessed{};  // Since that bit was last cleared, by us or by the kernel.
+  RegionPages swapped{};
+};
+
+// How many pages are in these chunks.
+inline unsigned count_pages(const RegionPages& pages, ChunkSet chunks = kAllChunks) {
+  unsigned count = 0;
+  for (const unsigned chunk : SetBits(chunks)) {
+    count += std::popcount(pages[chunk]);
+  }
+  return count;
+}
+
+// The chunks that have any.
+inline ChunkSet chunks_with(const RegionPages& pages) {
+  ChunkSet chunks = 0;
+  for (size_t chunk = 0; chunk < kRegionChunks; ++chunk) {
+    chunks |= static_cast<ChunkSet>(pages[chunk] != 0) << chunk;
+  }
+  return chunks;
+}
+
+}  // namespace spillway::policy

@@ -1,1 +1,0 @@
-spillway_library(readahead spillway_container)
