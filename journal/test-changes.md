@@ -512,3 +512,65 @@ By a second reader, who wrote none of the changes but the upper bound in the sec
 | `test_safe_pages.py`, unit tests, `.ci/run`, `scripts/run-tests` | Additions only | Stricter. |
 
 `test_loan_past_own_limits` failed in 4 runs of 11, so bug 1193 is open again and the test is an expected failure. It is weaker, as the product is, and excuses less than 10 MB. No second reader has seen that.
+
+## Since 2642cefe
+
+By a reader who made none of the changes, from the diffs. The deleted files of `tests/pager` were judged by their tests' names and by what is said to replace them,
+not line by line. Only the two restored tests and the referee's trial were run. No planted bug of the simulator or the audit was changed, and no seed of the simulator or the soak.
+
+### Weaker, and put back
+
+| test | what it had lost | now |
+|---|---|---|
+| `swap/test_program_hazards` | On cgroup v1, 19 hazards that had passed with rseq ran without it, and any `ENOMEM` or `EFAULT` was excused as bug 1351. A lost page gives `EFAULT` too. | Those 19, `one_large_populate` and `one_large_read` have rseq and no excuse: 4 runs of 4 passed, on two cores. No hazard is excused if its host has lost a page. |
+| `test_all_that_a_slow_disk_allows_is_back_in_time_with_no_donor` | It no longer waited until nine tenths of the offer was lent. | It does: 4 of 4 passed. |
+
+### Weaker, and left so
+
+| test | change | verdict |
+|---|---|---|
+| The other hazards on cgroup v1 | No rseq (bug 440), and the excuse of bug 1351 | **Wider than the bug,** which was seen only in `flood_by_populate`. They ran only under `long` on swap, but with no excuse. A wrong byte still fails. On v2, with no excuse, CI runs about 15. |
+| `test_a_server_outlasts_sockets_that_fill_its_limit` | It passed under the pager, and is now an expected failure. | The product is weaker (bug 1350). Only the adviser's own message for that kill is excused. |
+| The audit, with programs | The swap server is paused, and pages are lost, only in a guest. | Forced by the machine's one swap. The guest checks bytes and `SIGBUS` but no deadline, and has one program, not two. Of the four clusters that share a disk, one has programs; that test was not run. |
+| The audit's last check of P5 | Changed after it failed: if swap holds no more pages than others have written since, it runs `swap off` first. | The old check was wrong where something else writes to swap, and is unchanged elsewhere. **On such a machine it no longer sees empty slabs that an area keeps.** `freed_programs` and `test_dead_pages` bound what is stored. |
+| `neighbours_are_spared_before_the_loss_is_known` | None, but merging is off by the time it looks. | It no longer shows what its name says. That promise was given up on purpose (bug 363), and no setting makes it. |
+| Loans on a slowed disk | Two tests became one. | It has two containers; one and four are no longer tried. |
+| `spilling`, `test_containers`, `test_blocked_log`, `test_the_report_adds_up`, `test_totals` | 48 MiB must be out, not 64, and 56 in the report. Under runc the limit is 64 MiB, not 96. Two tests of totals no longer ask that pages left. | Looser only in proving that pages were out. |
+| `test_a_hosts_totals_are_true_...` | Waits for pages are bounded, not matched. | The report has none under swap. Page-ins now match the kernel's count exactly. |
+| Opting out, immunity to the OOM killer, a loan beside locked memory, past a container's own limit or with a rewritten limit | The pager's tests of these ran in CI. | Their equals on swap run only under `make test-long`. |
+| Hazards and real programs | Limits of 16 MiB, not 48; none under `attach` or a sanitizer; compaction for 20 s, not 150; each fault meets one real program, not two. | Less is tried. |
+
+### Changed with the design
+
+| test | change | verdict |
+|---|---|---|
+| `Referee::is_as_whole_as_can_be`, `VolumeModel` | Crowded pages may stay degraded if no rack that they lack has room. What counts as room was narrowed twice, after seeds failed. | As strict: before, the volume judged that itself and showed zero. A volume that was made never to spread fails seeds 33 and 165, the first in each 150. `check_spread` is new. |
+| `test_rack_and_host`, `test_crowded_beside_other_slabs`, `test_crowding_in_place`, `Crowded.*` | Crowded pages are degraded at once (1203, 1222). | Stricter, and two expected failures are gone. |
+| `test_one_zone_left`, `OwnZone.*` | The write waits (982). | Stricter. The old ones demanded the bug. |
+| `FullDisks`, `LastCopiesParked`, `UnsavedLimit`, `quota_test`, `test_waiting_requests`, `tests/security`, `unparking`, both tests of renewals | `reserve_percent = 0` | Unchanged, under the setting that still fills a pool (1370). But no renewal or attack meets a full pool with the default. |
+| `test_forget`, `forgetting`, `test_donors_gaps` | `forget` runs on each donor, and no address is trusted (814). | Stricter. A donor now leaves it to the command to refuse a host of which another volume talks. |
+| `test_old_state`, `test_moved_disk`, `test_local_disk`, `LastingState.*` | State needs its witness, and folders are pinned (801, 803). | Stricter, and two expected failures are gone. The tests of rescuing deleted files went with that. |
+| `test_replaced_donor`, `mismatch_test`, `other_protocols`, `wire.py`, the fuzzers, the nemesis | Protocol 6, and hosts' keys | As strict or stricter. Protocol 5 keeps its fingerprint, and the test of protocol 4 has its equal in `test_older_version`. |
+| `tests/{operations,soak,promises,machines,package,kubernetes}`, the rest of the audit | They run on swap. | As strict, with the same limits. Only the pager's cases went. The soak gains the seven hazards that it left out, or their opposites. |
+| `tests/programs` | No refusal is accepted, and more of them prove that pages were out. | Stricter. `children_end_during_stops` went because it fails with no paging at all. |
+| The ported `test_{run,run_signals,totals,discovery,doctor,pods,attach,containers,local_loans,blocked_log}` | The pager's cases went. | As strict, but for the rows above. |
+| `vm.py`, `loop_device_test`, `seal_test`, `test_slow_disk`, `test_metrics`, the alerts' test, `test_hostile_donor` | They follow the code. | As strict. |
+
+### Gone with their mechanism
+
+| tests | verdict |
+|---|---|
+| The other files of `tests/pager`, its preloads and attacks, and about 65 hazards | They tested the helper thread, ptrace stops, the watchdog, the reserve and the refusals. What a program can meet runs under swap, as 357 hazards. |
+| `tests/unit/pager`, `cpus_test`, `DirectReader*`, `DemandOverlapTest`, one test of `OneSlowDisk` | Their classes are gone. `Cgroup`, `OomShield` and the delay of a read keep their tests. |
+| Two tests of a change of engine, and those of `disk_board` | The settings are refused, which `test_upgrade_from_the_pager` checks. |
+
+### The promises
+
+| rows | verdict |
+|---|---|
+| B5, F4, F14, F19, G3, G8 to G10, G12, G14, G15, G17 to G19, M18, X4, X5 | Each now reads as its equal under swap already did, or names no pager. The changelog lists what went with the pager. |
+| M11 | Narrower, as bug 814 needs, and in the changelog. |
+| F5, F28 | Pages stay degraded while a rack that they need has no room (1203, 1222). In the changelog. |
+| F27, F37 | F37 and half of F27 described `disk_copy`, which was already refused. |
+| B1, B2, F21, F26, G2, G4, G20, M7 | Stronger. |
+| The page's own rule | "No row is ever weakened" became "only together with the changelog". |
