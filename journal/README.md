@@ -45,6 +45,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [large-transfers](large-transfers.md) | What bounds 2 MiB transfers, the levers tried, and an earlier study of the lone read. |
 | [swap-data-path](swap-data-path.md) | From a swap request to a donor and back: the roofline, each lever alone, and why there are four areas. |
 | [adviser](adviser.md) | How the swap engine holds a limit and a total, with no OOM kill and no limit left lowered. |
+| [gate](gate.md) | Whether `memory.max` may be left to its owner: only with MGLRU off, `memory.high` 1/16 lower, and a `swap_size` that covers all allowances. |
 | [no-page-can-leave](no-page-can-leave.md) | Why `memory.max` stands at the total, and why cgroup v1 freezes a container when swap is full. |
 | [reclaim-ahead](reclaim-ahead.md) | How much the adviser keeps free, with how many threads, and what that has and has not gained. |
 | [swap-read-ahead](swap-read-ahead.md) | Reading ahead, paging out behind loops and early aging under the swap engine, each with its gain. |
@@ -89,6 +90,8 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 
 | | |
 |---|---|
+| [freeing-slabs](freeing-slabs.md) | What bounds the return of slabs, and which memory can outlast an agent. |
+| [donor-to-donor](donor-to-donor.md) | The design for three copies in memory, and how fast a donor can send and checksum slabs. |
 | [keys](keys.md) | Ranges of protocol versions, and keys for volumes and hosts. |
 | [lasting-state](lasting-state.md) | Reviving a volume whose process was killed. |
 | [swap-fence](swap-fence.md) | Keeping swap from all that is not opted in, and turning it off with the service. |
@@ -123,6 +126,8 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [membership](membership.md) | Following Serf. |
 | [maintenance](maintenance.md) | Drains, rotation of the secret, and counters. |
 | [security](security.md) | What a review found, quotas, and fuzzing. |
+| [freeing-slabs](freeing-slabs.md) | What bounds the return of slabs, and which memory can outlast an agent. |
+| [donor-to-donor](donor-to-donor.md) | The design for three copies in memory, and how fast a donor can send and checksum slabs. |
 | [keys](keys.md) | Ranges of protocol versions, and keys for volumes and hosts. |
 
 ## Checking

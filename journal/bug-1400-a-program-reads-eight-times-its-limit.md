@@ -17,7 +17,7 @@ has no mounts of its own.
 
 **What is left.** A program still reads the total if it starts in a container that is near its limit or over it, under a limit of less than 64 MiB, or after `spillway swap off`.
 
-**Cost.** A container that reaches its limit before the adviser has looked, or while the agent is away, can meet the kills that the gate found: under MGLRU, 2 in 129 trials.
+**Cost (bug 1401).** A container that reaches its limit before the adviser has looked, or while the agent is away, can meet the kills that the gate found: under MGLRU, 2 in 129 trials.
 Before, it could creep on to its total. The adviser looks every 20 ms.
 
 **Test.** `swap/test_limit_as_read`. Without the fix the container reads 512 MiB for 64. With it the JVM above takes 150 MiB.

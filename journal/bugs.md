@@ -78,12 +78,12 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1313](bug-1313-guarantee-after-a-downgrade.md) | open | An inner `memory.min` is lost in a downgrade |
 | [1314](bug-1314-inner-cousins.md) | open | Services two levels beneath a shared limit get their whole container killed |
 | [1315](bug-1315-inner-ban-on-writeback.md) | open | A container waits for good if a cgroup in it has `memory.zswap.writeback = 0` |
-| [1330](bug-1330-a-guest-stands-still.md) | open | A Linux 7.3 guest stands still amid faults |
 | [1331](bug-1331-a-stalling-donor-slows-reads.md) | open | On a busy host, a donor that stalls slows reads more than promised |
 | [1332](bug-1332-reads-leave-the-rack.md) | open | Under the swap engine, more reads can leave the rack than promised |
 | [1350](bug-1350-unread-sockets-get-a-server-killed.md) | open | On cgroup v2, a server whose unread sockets fill its limit is killed |
 | [1351](bug-1351-calls-fail-in-a-burst.md) | open | On cgroup v1, a call can fail while other threads burst at a small limit |
 | [1400](bug-1400-a-program-reads-eight-times-its-limit.md) | partly fixed | Under `attach_under` a program read eight times its limit |
+| [1401](bug-1400-a-program-reads-eight-times-its-limit.md) | open | The kernel may kill a container that reaches its limit before the adviser has looked |
 | [1410](bug-1410-writes-take-every-tag.md) | open | On Linux 6.1, waiting writes can take every tag |
 
 ## Limits
@@ -99,6 +99,7 @@ Only the kernel could end these, or they touch only modelled hosts. [The limits]
 | [922](bug-922-migrating-buffers.md) | partly fixed | A killed server could fail a read while the kernel moved its buffer |
 | [1062](bug-1062-a-container-that-fits-is-paged.md) | open | A container that fits is paged while page cache fills its limit |
 | [1068](bug-1068-sigsegv-for-a-lost-page.md) | open | Under the swap engine, a lost page can give `SIGSEGV` in place of `SIGBUS` |
+| [1330](bug-1330-a-guest-stands-still.md) | closed | A Linux 7.3 guest stands still amid faults |
 
 ## Ended by removal
 
@@ -661,3 +662,6 @@ These were still open in the userfaultfd pager when [it was removed](removing-th
 | [1312](bug-1312-late-ban-on-writeback.md) | An owner's `memory.zswap.writeback = 0` is lost |
 | [1340](bug-1340-kill-notice-needs-a-new-kernel.md) | Before Linux 6.9, the reason for a kill never reached the container's log |
 | [1352](bug-1352-sleepers-are-never-woken.md) | On cgroup v1, a thread that fell asleep at the limit could sleep for good |
+| [1370](bug-1370-page-outs-take-the-room-for-repair.md) | Waiting page-outs took the room that a repair needed |
+| [1371](bug-1371-crowded-stripe-keeps-taking-writes.md) | A busy volume never left its crowded stripes |
+| [1390](bug-1390-late-on-small-pages.md) | Without huge pages a large reclaim was late, and reported success |
