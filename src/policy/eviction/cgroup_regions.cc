@@ -2,7 +2,8 @@
 
 #include <sys/stat.h>
 
-#include "base/text.h"
+#include <algorithm>
+
 #include "container/cgroups/cgroup_walk.h"
 
 namespace spillway::policy {
@@ -22,7 +23,6 @@ bool is_protected(const Path& cgroup, bool is_inner) {
 
 }  // namespace
 
-// A process's pagemap stands for the address space that it had then, so all are opened anew.
 void CgroupRegions::find_members() {
   std::set<ino_t> open;
   (void)for_each_cgroup(cgroup_.folder(), [&, own = cgroup_.id()](const Path& each) {
@@ -34,10 +34,9 @@ void CgroupRegions::find_members() {
   if (std::exchange(open_cgroups_, open) != open) {
     known_.clear();
   }
-  processes_.clear();
-  for (const pid_t process : cgroup_.processes()) {
-    processes_.try_emplace(process, process);
-  }
+  processes_ = cgroup_.processes();
+  std::ranges::sort(processes_);
+  processes_.erase(std::unique(processes_.begin(), processes_.end()), processes_.end());
 }
 
 std::vector<RegionId> CgroupRegions::list() {
@@ -47,8 +46,8 @@ std::vector<RegionId> CgroupRegions::list() {
   }
   std::vector<RegionId> listed;
   std::map<RegionId, Known> earlier = std::exchange(known_, {});
-  for (const auto& [process, pagemap] : processes_) {
-    for (const PageTables::Slot& slot : tables_.list(pagemap)) {
+  for (const pid_t process : processes_) {
+    for (const PageTables::Slot& slot : tables_.list(Pagemap(process))) {
       const RegionId id = listed.emplace_back(RegionId{process, slot.start});
       auto node = earlier.extract(id);
       (node ? known_.insert(known_.end(), std::move(node)) : known_.try_emplace(known_.end(), id))

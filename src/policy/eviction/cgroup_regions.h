@@ -33,7 +33,7 @@ class CgroupRegions : public RegionSource {
   PageTables& tables_;
   const Frames& frames_;
   std::set<ino_t> open_cgroups_;
-  std::map<pid_t, Pagemap> processes_;
+  std::vector<pid_t> processes_;
   Instant members_found_at_{};
   std::map<RegionId, Known> known_;
 };

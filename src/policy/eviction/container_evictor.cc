@@ -32,6 +32,9 @@ constexpr size_t kMostPendingUpkeep = 64;
 // Advice that waits for a full device holds the lock on the process's mappings meanwhile.
 constexpr uint64_t kMostBytesUnderWay = 32 * kMiB;
 constexpr uint64_t kJoinedEarlyPercent = 10;  // Of the limit.
+// A huge page is charged before its small ones are freed, which must not page a job that fits.
+constexpr uint64_t kRoomForJoining = 4 * kRegionBytes;
+constexpr uint64_t kMostCodeDivisor = 32;  // Of the limit. Further mapped files are taken for data.
 
 // The kernel's own choice is likely to be better than a victim of less worth. It also sees memory
 // that we cannot, such as files in a tmpfs, and so is trusted more where there is much of that.
@@ -72,10 +75,11 @@ Instant ContainerEvictor::step(const Pressure& pressure, Instant now) {
     return now + kCountersInterval;
   }
   const uint64_t free = find_free_bytes(pressure, usage, now);
+  const bool may_join = !faults_.is_busy() && (is_spilling || free >= kRoomForJoining);
   if (pressure.may_page_out && planner_.resident_bytes() != 0) {
     const uint64_t headroom = headroom_.wanted(pressure.limit, is_spilling);
     makes_room_ = free >= headroom || make_room(headroom - free, headroom, now);
-    if (is_pressed(now) && !faults_.is_busy() && page_outs_.count() + upkeep_.count() == 0) {
+    if (is_pressed(now) && may_join && page_outs_.count() + upkeep_.count() == 0) {
       if (const auto join =
               planner_.take_early_join(pressure.limit / 100 * kJoinedEarlyPercent, now)) {
         upkeep_.add(*join, now);
@@ -83,7 +87,7 @@ Instant ContainerEvictor::step(const Pressure& pressure, Instant now) {
     }
   }
   if (now >= next_look_ && upkeep_.count() < kMostPendingUpkeep) {
-    look(pressure.limit, now);
+    look(pressure.limit, may_join, now);
   }
   const uint64_t taken_per_step =
       is_pressed(now) ? pressure.limit / kTakenPerStepDivisor : pressure.limit;
@@ -116,8 +120,13 @@ void ContainerEvictor::read_counters(Instant now) {
 // Cached files count as free, since the kernel drops them. A program runs badly without its code,
 // so mapped ones do not, but they are no reason to page a container that would fit.
 uint64_t ContainerEvictor::find_free_bytes(const Pressure& pressure, uint64_t usage, Instant now) {
-  const uint64_t code =
-      pressure.swapped_bytes == 0 ? 0 : minus_or_zero(parts_.mapped_cache, parts_.shared);
+  const bool is_spilling = pressure.swapped_bytes != 0;
+  if (!is_spilling &&
+      usage + headroom_.wanted(pressure.limit, false) > pressure.limit + parts_.page_cache) {
+    parts_ = cgroup_.breakdown();  // What it has gained since the last reading may be files.
+  }
+  const uint64_t mapped = minus_or_zero(parts_.mapped_cache, parts_.shared);
+  const uint64_t code = is_spilling ? std::min(mapped, pressure.limit / kMostCodeDivisor) : 0;
   const uint64_t used = minus_or_zero(usage, minus_or_zero(parts_.page_cache, code));
   const uint64_t free = minus_or_zero(pressure.limit, used);
   if (used > peak_ + pressure.limit / 100) {
@@ -152,7 +161,7 @@ bool ContainerEvictor::make_room(uint64_t lacking, uint64_t headroom, Instant no
   return true;
 }
 
-void ContainerEvictor::look(uint64_t limit, Instant now) {
+void ContainerEvictor::look(uint64_t limit, bool may_join, Instant now) {
   if (planner_.is_between_passes()) {
     const uint64_t earlier = std::exchange(taken_by_kernel_, planner_.bytes_taken_by_kernel());
     if (taken_by_kernel_ > earlier + kRegionBytes) {
@@ -161,7 +170,7 @@ void ContainerEvictor::look(uint64_t limit, Instant now) {
     pass_began_at_ = now;
   }
   const Duration before = thread_cpu_time();
-  const Planner::Mood mood{.is_pressed = is_pressed(now), .may_join = !faults_.is_busy()};
+  const Planner::Mood mood{.is_pressed = is_pressed(now), .may_join = may_join};
   for (const Advice& advice : planner_.look(kRegionsPerSlice, mood, now)) {
     upkeep_.add(advice, now);
   }

@@ -47,7 +47,7 @@ class ContainerEvictor {
   uint64_t find_free_bytes(const Pressure& pressure, uint64_t usage, Instant now);
   bool is_pressed(Instant now) const;
   bool make_room(uint64_t lacking, uint64_t headroom, Instant now);
-  void look(uint64_t limit, Instant now);
+  void look(uint64_t limit, bool may_join, Instant now);
 
   const Cgroup cgroup_;
   CgroupRegions regions_;

@@ -85,7 +85,8 @@ void Planner::look_at(RegionId id, Mood mood, Instant now, std::vector<Advice>& 
   }
   region.is_busy = true;
   if (mood.may_join && now >= region.join_from && region.history.is_densely_used() &&
-      is_joinable(*sample) && 2 * count_pages(sample->dirty) > kRegionPages) {
+      !sample->is_huge && region.pages == kRegionPages &&
+      2 * count_pages(sample->dirty) > kRegionPages) {
     advice.push_back({.kind = Advice::Kind::kJoin, .first = id});
   } else {
     add_clearing(id, advice);
@@ -135,7 +136,7 @@ std::optional<Advice> Planner::take_early_join(uint64_t bytes, Instant now) {
     Region& region = regions_.at(each->advice.first);
     if (!region.is_busy && refresh(each->advice.first, region, now) && region.victim &&
         region.victim->advice.kind == Advice::Kind::kJoinAndPageOut &&
-        region.victim->advice.chunks == kAllChunks) {
+        region.victim->advice.freed_bytes == kRegionBytes) {
       region.is_busy = true;
       return Advice{.kind = Advice::Kind::kJoin, .first = each->advice.first};
     }

@@ -25,7 +25,7 @@ class Planner {
  public:
   struct Mood {
     bool is_pressed = false;  // Pages are leaving, or soon will.
-    bool may_join = true;     // Also regions that are not about to leave.
+    bool may_join = true;     // Also regions that are not leaving, if they have no holes.
   };
 
   explicit Planner(RegionSource& source) : source_(source) {}

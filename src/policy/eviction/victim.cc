@@ -14,6 +14,12 @@ constexpr double kLongRunPages = 96;
 constexpr double kCleanWeight = 2;
 constexpr double kSmallDirtyWeight = 0.5;
 
+// Whether a huge page in its place would need no page from swap, and little more memory.
+bool is_joinable(const RegionSample& sample) {
+  return !sample.is_huge && chunks_with(sample.swapped) == 0 &&
+         count_pages(sample.present) >= kNearlyAllPages;
+}
+
 std::optional<Victim> price(RegionId id, const RegionSample& sample, ChunkSet chunks, Duration rest,
                             bool may_join) {
   const unsigned pages = count_pages(sample.present, chunks);
@@ -44,11 +50,6 @@ std::optional<Victim> price(RegionId id, const RegionSample& sample, ChunkSet ch
 }
 
 }  // namespace
-
-bool is_joinable(const RegionSample& sample) {
-  return !sample.is_huge && chunks_with(sample.swapped) == 0 &&
-         count_pages(sample.present) >= kNearlyAllPages;
-}
 
 // Either all its idle chunks go, or those that are much the best.
 std::optional<Victim> choose_victim(RegionId id, const RegionSample& sample,

@@ -17,7 +17,4 @@ struct Victim {
 std::optional<Victim> choose_victim(RegionId id, const RegionSample& sample,
                                     const RegionHistory& history, bool may_join, Instant now);
 
-// Whether a huge page in its place would need no page from swap, and little more memory.
-bool is_joinable(const RegionSample& sample);
-
 }  // namespace spillway::policy
