@@ -85,6 +85,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1400](bug-1400-a-program-reads-eight-times-its-limit.md) | partly fixed | Under `attach_under` a program read eight times its limit |
 | [1401](bug-1400-a-program-reads-eight-times-its-limit.md) | open | The kernel may kill a container that reaches its limit before the adviser has looked |
 | [1410](bug-1410-writes-take-every-tag.md) | open | On Linux 6.1, waiting writes can take every tag |
+| [1421](bug-1421-a-downgrade-leaves-pinned-folders.md) | open | After a downgrade, a volume's folder on local disk cannot be removed |
 
 ## Limits
 
@@ -665,3 +666,4 @@ These were still open in the userfaultfd pager when [it was removed](removing-th
 | [1370](bug-1370-page-outs-take-the-room-for-repair.md) | Waiting page-outs took the room that a repair needed |
 | [1371](bug-1371-crowded-stripe-keeps-taking-writes.md) | A busy volume never left its crowded stripes |
 | [1390](bug-1390-late-on-small-pages.md) | Without huge pages a large reclaim was late, and reported success |
+| [1420](bug-1420-copies-fill-the-borrow-limit.md) | A coded volume at its borrow limit took no more writes, for good |

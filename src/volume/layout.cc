@@ -199,9 +199,12 @@ Stripe* Layout::merge_target_for(const Stripe& source) const {
 
 uint64_t Layout::leased_bytes_to_replace(Grade floor) const {
   const auto is_leaving = [](Member& one) { return one.standing == Standing::kLeaving; };
+  const auto is_uncoded = [](const Stripe* one) { return one && one->grade() == Grade::kUncoded; };
   uint64_t bytes = 0;
   for_each_stripe([&](const Stripe& stripe) {
-    const bool is_spreading = &stripe == source_ && stripe.has_all_spares_in_one_rack();
+    // One coded stripe empties several of copies, which may be far past the limit.
+    const bool is_spreading = (&stripe == source_ && stripe.has_all_spares_in_one_rack()) ||
+                              (is_uncoded(source_) && is_uncoded(&stripe));
     const bool goes = stripe.is_degraded() || stripe.members_where(is_leaving) != 0 ||
                       (stripe.grade() < floor && is_spreading);
     bytes += goes ? stripe.leased_bytes() : 0;

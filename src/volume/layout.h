@@ -73,8 +73,8 @@ class Layout {
   void set_merger(Merger merger);
   // Null unless there is one, and it has room now.
   Stripe* merge_target_for(const Stripe& source) const;
-  // Of the stripes that are degraded or on a donor that drains; and of the source, if it is below
-  // `floor` and has all its spares in one rack.
+  // Of the stripes that are degraded or on a donor that drains. Of those below `floor`, also the
+  // source if it has all its spares in one rack, and every uncoded one if the source is such.
   uint64_t leased_bytes_to_replace(Grade floor) const;
   // It takes fewer if the rest are the last of the room, but at least one.
   std::vector<uint32_t> take_rows(Stripe& stripe, uint32_t count, bool for_move);

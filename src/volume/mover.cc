@@ -201,6 +201,9 @@ std::optional<Mover::Job> Mover::job_for(Stripe& stripe, bool compact, bool spre
   if (spread && stripe.has_all_spares_in_one_rack() && is_possible(Grade::kWhole)) {
     return Job{&stripe, Reason::kSpreading, Grade::kWhole, 0};
   }
+  if (stripe.grade() == Grade::kUncoded && placer_.is_at_borrow_limit() && is_possible(kAnyCode)) {
+    return Job{&stripe, Reason::kSpreading, kAnyCode, 0};
+  }
   const int64_t waste = int64_t{stripe.capacity()} - stripe.live_pages();
   const bool fits = layout_.room(stripe.grade()) >= stripe.offered_pages + stripe.live_pages();
   if (compact && static_cast<double>(waste) > kTolerableWaste * stripe.live_pages() &&

@@ -30,7 +30,7 @@ class Mover {
     kCompaction,
     kOffLocalDisk,
     kRecoding,
-    kSpreading,  // Over the racks, past the borrow limit. Below that it is an upgrade.
+    kSpreading,  // Over racks or into the code, past the borrow limit. Below it, an upgrade.
     kLeaving,
     kRepair,
     kRescue
