@@ -82,6 +82,9 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1332](bug-1332-reads-leave-the-rack.md) | open | Under the swap engine, more reads can leave the rack than promised |
 | [1350](bug-1350-unread-sockets-get-a-server-killed.md) | open | On cgroup v2, a server whose unread sockets fill its limit is killed |
 | [1351](bug-1351-calls-fail-in-a-burst.md) | open | On cgroup v1, a call can fail while other threads burst at a small limit |
+| [1372](bug-1372-overloaded-disks-do-extra-work.md) | open | When all donors' disks are overloaded, each page is written five times |
+| [1373](bug-1373-fair-share-leaves-pages-degraded.md) | partly fixed | The fair share leaves a volume degraded, with no fault at all |
+| [1374](bug-1374-repair-strands-the-free-room.md) | open | A repair in place strands the free room on one donor |
 | [1400](bug-1400-a-program-reads-eight-times-its-limit.md) | partly fixed | Under `attach_under` a program read eight times its limit |
 | [1401](bug-1400-a-program-reads-eight-times-its-limit.md) | open | The kernel may kill a container that reaches its limit before the adviser has looked |
 | [1410](bug-1410-writes-take-every-tag.md) | open | On Linux 6.1, waiting writes can take every tag |
