@@ -5,20 +5,22 @@ Before the adviser can go, a job that fits its total must survive slow and stall
 
 ## Verdict
 
-**A plain `memory.max` fails, with MGLRU and without it. So does `memory.high` alone.** Only `memory.high` together with the classic lists had no kill.
+**The gate is not passed. A plain `memory.max` kills jobs that fit, with MGLRU and without it, and `memory.high` alone cures neither.** The queues' bound does its part:
+at the least limit, no job was killed because all its pages were on their way out. The kills come from reclaim that gives up early, and five of the nine needed no fault.
 
-What replaces the adviser must keep all five of these. None needs a running agent.
+The smallest mechanism with no kill has had 259 trials, not 1,000. What replaces the adviser must keep all of it:
 
 1. **MGLRU is off** on a host that pages: one write to `/sys/kernel/mm/lru_gen/enabled` when swap is turned on. Nothing does that yet.
-2. **`memory.high` is 1/16 under `memory.max`,** written once. No smaller margin was tried. The adviser's 8 MiB is not known to be enough.
+2. **`memory.high` is 1/16 under `memory.max`,** written once, **and the agent reads the cgroup's `memory.stat`** at least ten times a second, from the container's start.
+   While the agent is away, a job whose pages are nearly all active can be killed, as on any swap. No smaller margin was tried, and real processors may need a faster reader.
 3. **The queues hold at most 48 MiB of writes,** which `swap/test_queues` checks.
 4. **The limit is at least 64 MiB, plus 256 KiB for each thread, or 2 MiB with huge pages.** That is room for the queues, and for what each reclaiming thread has in hand.
 5. **`swap_size` is at least the sum of the allowances.** See [below](#when-swap_size-runs-out).
 
 ## Method
 
-`PYTHONPATH=tests python3 -m gate` runs the trials of `tests/gate/trials.py` in emulated guests: Linux 6.12.124 and 7.3.11, ublk, merging on. Every count is of 1a3eaa79.
-Each job has the least limit of point 4, and an allowance of three times that. It must end with the right output, and must have been paged.
+`PYTHONPATH=tests python3 -m gate` runs the trials of `tests/gate/trials.py` in emulated guests: Linux 6.12.124 and 7.3.11, ublk, merging on. The counts of kills are of 1a3eaa79.
+Each job has the least limit of point 4 (up to 256 MiB in the first series of shared and active pages), and an allowance of three times that. It must end with the right output, and must have been paged.
 
 | fault | |
 |---|---|
@@ -32,17 +34,17 @@ Six in seven guests have one processor, and the others two or four. They shared 
 
 ## Counts
 
-Kills, of trials. The run of all settings was stopped after 428 of its 1,008 trials, when three of the four columns had failed, and the time went to the fourth.
-The memfd whose pages are all active was added then.
+Kills, of trials. The run of all settings was stopped after 428 of its 1,008 trials, when three columns had failed, and the time went to the fourth. When that failed too, it went to the fifth,
+which is what `--protected` runs. The memfd whose pages are all active was added after the first run.
 
-| series | MGLRU | MGLRU, `memory.high` | classic lists | classic lists, `memory.high` |
-|---|---|---|---|---|
-| `promised` | 1 of 110 | 2 of 119 | 2 of 99 | 0 of 100 |
-| `all-active` | 0 of 11 | 0 of 7 | 2 of 7 | 0 of 11 |
-| `first-reclaims` | 1 of 4 | 0 of 3 | 0 of 4 | 0 of 4 |
-| stalls of shared memory | | | 0 of 10 | 0 of 5 |
-| `promised --protected --rounds 3` | | | | 0 of 113 |
-| **in all, 607** | **2 of 125** | **2 of 129** | **4 of 120** | **0 of 233** |
+| series | MGLRU | MGLRU, `memory.high` | classic lists | classic lists, `memory.high` | the same, and a reader of `memory.stat` |
+|---|---|---|---|---|---|
+| `promised`, all settings | 1 of 110 | 2 of 119 | 2 of 99 | 0 of 100 | |
+| `promised`, one column | | | | 1 of 268 | 0 of 174 |
+| `all-active` | 0 of 11 | 0 of 7 | 2 of 7 | 0 of 11 | 0 of 85 |
+| `first-reclaims` | 1 of 4 | 0 of 3 | 0 of 4 | 0 of 4 | |
+| stalls of shared memory | | | 0 of 10 | 0 of 5 | |
+| **in all, 1,021** | **2 of 125** | **2 of 129** | **4 of 120** | **1 of 388** | **0 of 259** |
 
 No job gave a wrong output, and every one was paged.
 
@@ -57,6 +59,7 @@ No job gave a wrong output, and every one was paged.
 | 6.12 | classic | no | none | 1 thread, shared | 64 | 6.9 | 0.1, 63.5 |
 | 7.3 | classic | no | none | 1 thread, shared | 64 | 6.9 | 0.1, 63.5 |
 | 7.3 | classic | no | stopped | 1 thread, all active | 64 | 0.2 | 0, 63.6 |
+| 6.12 | classic | yes | stopped | 4 threads, all active | 65 | 0.2 | 0, 64.4 |
 | 6.12 | classic | no | stopped | 64 threads, all active | 80 | 29 | 49, 24 |
 
 The figures are from the kernel's reports. The causes below are read from those and from 7.3's source, and were not traced. The last kill is not explained.
@@ -65,8 +68,18 @@ The figures are from the kernel's reports. The causes below are read from those 
 `memory.high` is no cure with huge pages, since a few threads that each take 2 MiB pass its margin before any is slowed.
 
 **The classic lists** were thought safe, since a thread that meets a full queue sleeps, and uses none of its 16 retries. That holds only if reclaim starts enough writes to fill the queue.
-Once the inactive list is empty, `shrink_lruvec` moves only 32 pages to it at each step. All retries together then start a few MiB, the queue has room, and the job is killed within milliseconds. Nothing in that depends on the limit.
-Shared memory and tmpfs files that are used twice get there. Under `memory.high` each new batch of pages brings 16 more retries.
+It does not once the inactive list is empty, as when shared memory or a tmpfs file has been used twice. `inactive_is_low` goes by counts that are brought up to date only every 2 s,
+so reclaim may not see that it must refill that list. It then scans next to nothing, and the job is killed within milliseconds. Nothing in that depends on the device, or on the size of the limit.
+
+A read of `memory.stat` brings those counts up to date, and `memory.high` holds the job back until one comes. To test that, four threads filled a memfd with 34 MiB of active pages under a limit of 32,
+with no fault, 12 times on each kernel:
+
+| | no `memory.high` | 1/16 under the limit | 1/8 under |
+|---|---|---|---|
+| no reader | 15 of 24 | 12 of 24 | 0 of 24 |
+| a reader every 0.1 s | 1 of 24 | **0 of 24** | |
+
+The margin of 1/8 would need no agent, but it lasts only while its sleeps add up to 2 s. By the kernel's formula that takes about 9 MiB of limit for each thread, and it gives up an eighth of the memory. It had no other trials.
 
 ## Under the least limit
 
@@ -91,7 +104,7 @@ With no free slot the kernel starts no write, so nothing makes a job wait, and i
 | zeros | 96M | 80 MiB | is killed |
 | zeros | 256M | 80 MiB | ends well |
 
-Each ran once, on 6.12. The last three are in `gate/test_gate`.
+Each ran once, on 6.12. The first was on 2642cefe and had no `memory.high`. The others are in `gate/test_gate`, in the long suite.
 
 So the mechanism is a number and no code: `swap_size` covers every allowance, and `borrow_limit` and `disk_limit` bound what is stored. Slots that are not used borrow nothing.
 It is not enough that the pool is smaller than `swap_size`, since a page of zeros takes a slot and is never written. An allowance of `max` cannot be covered.
@@ -102,4 +115,5 @@ The pool must also hold one job's whole allowance. Under a stall the kernel queu
 
 - Four guests of four processors on five cores made a trial take a minute: each page-out waits for processors that are not running. A series meant to provoke MGLRU's race was given up for that, after 15 trials.
 - A burst with a healthy device was expected to page what it was over by. It pages up to its whole limit, since reclaim goes on until some write has ended.
+- The classic lists with `memory.high` were written down as the answer after 233 trials with no kill. One of the next 116 was killed.
 - Stalls of plain shared memory did not bring the classic lists' kill back, in 15 trials. A memfd whose pages are each read twice did.

@@ -9,6 +9,7 @@ import os
 import random
 import sys
 from concurrent.futures import ProcessPoolExecutor, as_completed
+from dataclasses import replace
 from pathlib import Path
 
 from harness import MIB
@@ -46,7 +47,8 @@ def print_table(outcomes):
 
 def main():
     parser = argparse.ArgumentParser(prog="python3 -m gate", description=__doc__)
-    parser.add_argument("--protected", action="store_true", help="only the trials with memory.high and without MGLRU")
+    parser.add_argument("--protected", action="store_true",
+                        help="only the trials with memory.high and without MGLRU, and with a reader of memory.stat")
     parser.add_argument("--rounds", type=int, default=1, help="how many times to run each trial")
     parser.add_argument("--seed", type=int, default=1, help="for the order of the trials")
     parser.add_argument("--series", choices=SERIES, default="promised", help="see trials.py")
@@ -54,8 +56,9 @@ def main():
     parser.add_argument("--logs", type=Path, default=Path("build/gate"), help="a folder for the consoles")
     options = parser.parse_args()
     options.logs.mkdir(parents=True, exist_ok=True)
-    trials = [trial for trial in SERIES[options.series]() * options.rounds
-              if not options.protected or trial.high and not trial.mglru]
+    trials = SERIES[options.series]() * options.rounds
+    if options.protected:
+        trials = [replace(trial, stat_reader=True) for trial in trials if trial.high and not trial.mglru]
     outcomes = []
     with ProcessPoolExecutor(options.guests) as pool:
         guests = {pool.submit(run_trials, own, options.logs / f"{number}.log"): number

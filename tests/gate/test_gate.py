@@ -1,4 +1,4 @@
-"""A slice of the gate that gives the same answer every time: one processor, no MGLRU, and memory.high.
+"""A slice of the gate that gives the same answer every time: one processor, no MGLRU, memory.high, and private pages.
 
 `python3 -m gate` runs all of it. See journal/gate.md.
 """

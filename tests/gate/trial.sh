@@ -93,7 +93,15 @@ await_merging() {
   echo "merging is off"
 }
 
-# trial NUMBER MGLRU HUGE_PAGES FAULT MEMORY_MAX MEMORY_HIGH MEMORY_SWAP_MAX COMMAND
+# That brings the counts up to date from which the classic lists choose what to scan.
+read_stat() {
+  while [ -d "$cgroup" ]; do
+    read -r _ <"$cgroup/memory.stat"
+    usleep 100000
+  done 2>/dev/null
+}
+
+# trial NUMBER MGLRU HUGE_PAGES FAULT MEMORY_MAX MEMORY_HIGH MEMORY_SWAP_MAX COMMAND [COMPANION]
 trial() {
   local status writeback=0
   echo "$2" >/sys/kernel/mm/lru_gen/enabled
@@ -102,6 +110,7 @@ trial() {
   dmesg -c >/dev/null
   case $4 in stopped | slow | killed) server STOP ;; esac
   start_job "trial$1" "$5" "$6" "$7" "$8"
+  "${9:-true}" &
   "fault_$4"
   [ "$4" = none ] || { end_growth; server CONT; }
   wait "$job"

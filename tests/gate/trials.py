@@ -40,6 +40,7 @@ class Trial:
     job: str  # A kind of burst.cc's, or one of REAL_PROGRAMS.
     threads: int
     limit_mib: int
+    stat_reader: bool = False  # Somebody reads the cgroup's memory.stat ten times a second.
 
     def command(self):
         if self.job in REAL_PROGRAMS:
@@ -53,7 +54,8 @@ class Trial:
         limit = self.limit_mib * MIB
         return shlex.join(map(str, [
             "trial", number, "y" if self.mglru else "n", "always" if self.huge_pages else "never", self.fault,
-            limit, int(limit * (1 - HIGH_MARGIN)) if self.high else "max", 3 * limit, self.command()]))
+            limit, int(limit * (1 - HIGH_MARGIN)) if self.high else "max", 3 * limit, self.command(),
+            *["read_stat"] * self.stat_reader]))
 
 
 def _settings():
@@ -100,10 +102,10 @@ def first_reclaims():
 
 
 def all_active():
-    """With no inactive pages the classic lists start too few writes to fill a queue, whatever the limit."""
-    return [Trial(kernel, 1, mglru, False, high, "stopped", "reread", threads, limit)
-            for _, kernel, mglru, high, (threads, limit) in itertools.product(
-                range(3), KERNELS, [True, False], [True, False], [(1, 64), (1, 256), (16, 68), (64, 80)])]
+    """The classic lists go by counts that may be 2 s old, and can miss that no page is inactive."""
+    return [Trial(kernel, 1, mglru, False, high, fault, "reread", threads, least_limit_mib(threads, False))
+            for fault, kernel, mglru, high, threads in itertools.product(
+                ["none", "stopped"], KERNELS, [True, False], [True, False], [1, 4, 16, 64])]
 
 
 SERIES = {"promised": promised, "all-active": all_active, "first-reclaims": first_reclaims, "below": below_the_promise}
