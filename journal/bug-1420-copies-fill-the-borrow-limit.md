@@ -10,4 +10,6 @@ After the donor's return the status showed nothing degraded, but every write wai
 **Fix.** At the limit, that move passes it in the way that spreading over racks does. All the stripes of copies count as about to be freed, since the volume may be past its limit by more than one of them.
 It was coded again 3 s after the donor's return, and held 48 MiB.
 
-**Test.** `device/test_copies_at_the_borrow_limit` fails without it.
+**Wrong guess.** That alone did nothing while a writer waited, as the first run's seed showed: the search for a stripe of any grade took the place of the move's. Page-outs that are stuck at the limit now give way to it.
+
+**Test.** `device/test_copies_at_the_borrow_limit` has a case that fails without each part.

@@ -128,7 +128,7 @@ void Placer::want(Grade floor) {
 }
 
 void Placer::want_replacement(Grade floor) {
-  replacement_wanted_ = true;
+  replacement_floor_ = std::min(floor, replacement_floor_.value_or(floor));
   want(floor);
 }
 
@@ -154,9 +154,14 @@ void Placer::step() {
     awaits_replacer_ = false;
     retry_at_ = {};  // The next member may take its turn.
   }
-  const std::optional<Grade> floor = std::exchange(floor_, std::nullopt);
+  std::optional<Grade> floor = std::exchange(floor_, std::nullopt);
   const bool only_quick = std::exchange(only_quick_, false);
-  const bool replacing = std::exchange(replacement_wanted_, false);
+  const std::optional<Grade> replacement_floor = std::exchange(replacement_floor_, std::nullopt);
+  const bool replacing = replacement_floor.has_value();
+  // Page-outs that wait at the borrow limit give way to a move that may pass it, and so make room.
+  if (stuck_ && replacement_floor > Grade::kUncoded && is_at_borrow_limit()) {
+    floor = replacement_floor;
+  }
   if (!floor) {
     end_search();
     return;

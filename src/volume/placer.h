@@ -87,7 +87,7 @@ class Placer {
   std::optional<Grade> floor_;
   std::array<Instant, kGrades> retry_at_{};
   bool only_quick_ = false;
-  bool replacement_wanted_ = false;
+  std::optional<Grade> replacement_floor_;
   Instant quick_retry_at_{};
   Instant scarce_until_{};
   Instant disk_retry_at_{};
