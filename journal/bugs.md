@@ -89,6 +89,8 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1401](bug-1400-a-program-reads-eight-times-its-limit.md) | open | The kernel may kill a container that reaches its limit before the adviser has looked |
 | [1410](bug-1410-writes-take-every-tag.md) | open | On Linux 6.1, waiting writes can take every tag |
 | [1421](bug-1421-a-downgrade-leaves-pinned-folders.md) | open | After a downgrade, a volume's folder on local disk cannot be removed |
+| [1423](bug-1423-freed-parts-of-huge-pages.md) | open | A job that frees parts of joined regions is paged though it fits |
+| [1424](bug-1424-page-outs-still-take-room.md) | open | In a full pool, waiting page-outs still take room that degraded pages need |
 
 ## Limits
 
@@ -670,3 +672,4 @@ These were still open in the userfaultfd pager when [it was removed](removing-th
 | [1371](bug-1371-crowded-stripe-keeps-taking-writes.md) | A busy volume never left its crowded stripes |
 | [1390](bug-1390-late-on-small-pages.md) | Without huge pages a large reclaim was late, and reported success |
 | [1420](bug-1420-copies-fill-the-borrow-limit.md) | A coded volume at its borrow limit took no more writes, for good |
+| [1422](bug-1422-joins-fill-holes.md) | Joining regions got a job killed within its total |

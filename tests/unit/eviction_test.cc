@@ -198,6 +198,14 @@ TEST(EvictionTest, RegionsWithHolesAreNeverJoined) {
   EXPECT_EQ(process.counts.huge_outs + process.count_huge(), 0);
 }
 
+// The pages that a join would add count toward the container's total, also in swap (bug 1422).
+TEST(EvictionTest, RegionsWithFewHolesLeaveWithoutGrowing) {
+  ModelTables process(kModelRegions, kModelLimit, 0x7fff);
+  process.run(loops_over(0, kModelRegions, 20));
+  EXPECT_GT(process.counts.small_dirty_outs, 0);
+  EXPECT_EQ(process.counts.huge_outs + process.count_huge(), 0);
+}
+
 TEST(EvictionTest, BusyRegionsAreJoinedOnlyWhenThatIsAllowed) {
   ModelTables process(kModelRegions, kModelRegions);
   process.mood = {.may_join = false};

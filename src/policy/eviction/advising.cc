@@ -21,9 +21,7 @@ bool join(const Fd& process, const Pagemap& pagemap, Range region) {
   const auto is_own = [](uint64_t entry) {
     return (entry & (kOwn | Pagemap::kFileOrShared)) == kOwn;
   };
-  const auto is_swapped = [](uint64_t entry) { return (entry & Pagemap::kSwapped) != 0; };
-  return std::ranges::count_if(entries, is_own) >= kNearlyAllPages &&
-         std::ranges::none_of(entries, is_swapped) && advise(process, region, kAdviceCollapse);
+  return std::ranges::all_of(entries, is_own) && advise(process, region, kAdviceCollapse);
 }
 
 std::vector<Written> page_out(const Fd& process, const Pagemap& pagemap, const Advice& advice,

@@ -14,10 +14,10 @@ constexpr double kLongRunPages = 96;
 constexpr double kCleanWeight = 2;
 constexpr double kSmallDirtyWeight = 0.5;
 
-// Whether a huge page in its place would need no page from swap, and little more memory.
+// Whether a huge page in its place would need no page from swap, and no more memory. A hole that
+// was filled would count toward the container's total for good.
 bool is_joinable(const RegionSample& sample) {
-  return !sample.is_huge && chunks_with(sample.swapped) == 0 &&
-         count_pages(sample.present) >= kNearlyAllPages;
+  return !sample.is_huge && count_pages(sample.present) == kRegionPages;
 }
 
 std::optional<Victim> price(RegionId id, const RegionSample& sample, ChunkSet chunks, Duration rest,
