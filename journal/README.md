@@ -18,6 +18,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 
 | | |
 |---|---|
+| [time-budget](time-budget.md) | Where the main job's time goes, beside the least that it could take. |
 | [swap-first-timings](swap-first-timings.md) | The swap engine against the pager, and three settings, each alone. |
 | [larger-folios](larger-folios.md) | Why the whole host gets 64 KiB huge pages while swap is on, and what that costs. |
 | [compressed-tier](compressed-tier.md) | How zswap is sized and charged, and why it is off by default. |
@@ -48,6 +49,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [gate](gate.md) | Whether `memory.max` may be left to its owner: not by itself. No job was killed with MGLRU off, `memory.high` 1/16 lower, a reader of `memory.stat`, and a `swap_size` that covers all allowances. |
 | [no-page-can-leave](no-page-can-leave.md) | Why `memory.max` stands at the total, and why cgroup v1 freezes a container when swap is full. |
 | [reclaim-ahead](reclaim-ahead.md) | How much the adviser keeps free, with how many threads, and what that has and has not gained. |
+| [policy](policy.md) | Choosing what leaves from page tables, what each change gave, and the levers not yet tried. |
 | [swap-read-ahead](swap-read-ahead.md) | Reading ahead, paging out behind loops and early aging under the swap engine, each with its gain. |
 | [renewing-areas](renewing-areas.md) | Freeing dead pages where no sweep can, with `swapoff` and `swapon`. |
 | [sweep](sweep.md) | Freeing the swap slots that the kernel does not discard. |

@@ -7,4 +7,7 @@ So it used 224 MiB, and on Linux 6.1 with cgroup v1 it had 90 of them in swap. O
 
 **Likely cause.** The freed part of a huge page stays charged until the kernel splits that page, and the policy counts it as used.
 
-**Test.** None in the project.
+**Tried.** The policy no longer counts that part while nothing is in swap, and splits such a page at its next look. The same job then had 17 and 19 MiB in swap, mostly by the kernel's choice: it grows again
+before an emulated agent has looked. One run without the change had about as much, so the gain is not shown. On Linux 7.3 a job like it was not paged either way.
+
+**Test.** `EvictionTest.AnIdleHugePageThatIsPartlyFreedIsClearedAtOnce` holds the split. None shows the bug.

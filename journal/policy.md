@@ -71,6 +71,20 @@ Larger fetches and the joining of busy regions were kept. The next three columns
 
 The differences among the last three are within the noise in time. The waits for the lock decided it.
 
+### Programs that were not tuned on
+
+Slowdowns of the kept version, before [bug 1422](bug-1422-joins-fill-holes.md)'s fix. The host was very busy in the runs marked *, which flatters the change on `sqlite`.
+
+| | `sort` | `pandas` | `columns` | `mp-shm` | `pool` | `bgsave` | `sqlite` | `redis` | `go` | `jvm` | `graph`, tuned on | memcached, tuned on |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 2642cefe | 1.71 | 1.45 | 2.11 | 1.36 | 1.61 | 3.61 | 1.88* | 1.38 | 2.34 | 4.30 | 2.40 | 4.96* |
+| the policy | 1.12 | 1.19 | 1.26 | 1.15 | 1.31 | 2.24 | 0.95 | 1.30 | 2.22 | 3.81 | 1.77 | 4.67* |
+
+- memcached took 355,000 major faults for 285,000, so on a quiet host it may be slower. The cause is not known.
+- `jvm` moved twice the bytes for a small gain. `bgsave` was only 8% over its limit under the policy, since fewer of its pages were copied.
+- In `pool`, huge pages that a fork shares were advised out again every second, in vain. The agent's log counts what was advised.
+- A figure under 1 can be noise, or the gain from joined regions. What the policy gives a job with enough memory was not timed.
+
 ## Other choices
 
 - **No list of mappings.** Regions come from the page tables, and `/proc/kpageflags` and `/proc/kpagecgroup` say whose they are. So no look takes a lock, a new mapping is seen at once, and shared memory that one process maps is served.
