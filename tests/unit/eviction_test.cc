@@ -228,6 +228,22 @@ TEST(EvictionTest, TheBitsOfBusySmallPagesAreSeldomCleared) {
   EXPECT_LE(each_page, (process.now() - began) / 4s);
 }
 
+TEST(EvictionTest, AnIdleHugePageThatIsPartlyFreedIsClearedAtOnce) {
+  const Instant now{1h};
+  RegionHistory history(now);
+  RegionSample sample{.is_huge = true};
+  sample.present.fill(0xffff);
+  history.observe(sample, now);
+  EXPECT_FALSE(history.is_due_for_clearing(now + 1h, 1));
+  sample.is_huge = false;
+  sample.present[0] = 0;
+  history.observe(sample, now);
+  EXPECT_TRUE(history.is_due_for_clearing(now, 1));
+  history.note_cleared(now);
+  history.observe(sample, now);
+  EXPECT_FALSE(history.is_due_for_clearing(now + 1h, 1));
+}
+
 TEST(HeadroomTest, FollowsDemandOnlyOnceTheContainerSpills) {
   constexpr uint64_t kLimit = 100 * kGiB;
   Headroom headroom;

@@ -70,12 +70,16 @@ Instant ContainerEvictor::step(const Pressure& pressure, Instant now) {
   }
   if (now - counters_read_at_ >= kCountersInterval) {
     read_counters(now);
+  } else if (!is_spilling && is_pressed(now)) {
+    parts_ = cgroup_.breakdown();  // The first page-out should not wait for the next reading.
   }
   if (faults_.is_sparse()) {
     return now + kCountersInterval;
   }
   const uint64_t free = find_free_bytes(pressure, usage, now);
-  const bool may_join = !faults_.is_busy() && (is_spilling || free >= kRoomForJoining);
+  const bool may_join =
+      !faults_.is_busy() &&
+      (is_spilling || usage + kRoomForJoining <= pressure.limit + parts_.page_cache);
   if (pressure.may_page_out && planner_.resident_bytes() != 0) {
     const uint64_t headroom = headroom_.wanted(pressure.limit, is_spilling);
     makes_room_ = free >= headroom || make_room(headroom - free, headroom, now);
@@ -86,12 +90,12 @@ Instant ContainerEvictor::step(const Pressure& pressure, Instant now) {
       }
     }
   }
-  if (now >= next_look_ && upkeep_.count() < kMostPendingUpkeep) {
-    look(pressure.limit, may_join, now);
+  if (now >= next_look(pressure.limit, now) && upkeep_.count() < kMostPendingUpkeep) {
+    look(may_join, now);
   }
   const uint64_t taken_per_step =
       is_pressed(now) ? pressure.limit / kTakenPerStepDivisor : pressure.limit;
-  return std::clamp(next_look_, now + kShortestStep,
+  return std::clamp(next_look(pressure.limit, now), now + kShortestStep,
                     now + headroom_.time_to_take(taken_per_step, kShortestStep, kLongestStep));
 }
 
@@ -117,17 +121,14 @@ void ContainerEvictor::read_counters(Instant now) {
   faults_.follow({parts_.faults, parts_.major_faults, parts_.swapped_in / kPageSize}, seconds);
 }
 
-// Cached files count as free, since the kernel drops them. A program runs badly without its code,
-// so mapped ones do not, but they are no reason to page a container that would fit.
+// Cached files count as free, since the kernel drops them, but for a program's code. A container
+// that has nothing in swap may yet fit, so there only what the kernel would have to swap counts.
 uint64_t ContainerEvictor::find_free_bytes(const Pressure& pressure, uint64_t usage, Instant now) {
-  const bool is_spilling = pressure.swapped_bytes != 0;
-  if (!is_spilling &&
-      usage + headroom_.wanted(pressure.limit, false) > pressure.limit + parts_.page_cache) {
-    parts_ = cgroup_.breakdown();  // What it has gained since the last reading may be files.
-  }
-  const uint64_t mapped = minus_or_zero(parts_.mapped_cache, parts_.shared);
-  const uint64_t code = is_spilling ? std::min(mapped, pressure.limit / kMostCodeDivisor) : 0;
-  const uint64_t used = minus_or_zero(usage, minus_or_zero(parts_.page_cache, code));
+  const uint64_t code = std::min(minus_or_zero(parts_.mapped_cache, parts_.shared),
+                                 pressure.limit / kMostCodeDivisor);
+  const uint64_t used = pressure.swapped_bytes != 0
+                            ? minus_or_zero(usage, minus_or_zero(parts_.page_cache, code))
+                            : std::min(usage, parts_.anonymous + parts_.shared);
   const uint64_t free = minus_or_zero(pressure.limit, used);
   if (used > peak_ + pressure.limit / 100) {
     peak_ = used;
@@ -161,7 +162,7 @@ bool ContainerEvictor::make_room(uint64_t lacking, uint64_t headroom, Instant no
   return true;
 }
 
-void ContainerEvictor::look(uint64_t limit, bool may_join, Instant now) {
+void ContainerEvictor::look(bool may_join, Instant now) {
   if (planner_.is_between_passes()) {
     const uint64_t earlier = std::exchange(taken_by_kernel_, planner_.bytes_taken_by_kernel());
     if (taken_by_kernel_ > earlier + kRegionBytes) {
@@ -174,15 +175,19 @@ void ContainerEvictor::look(uint64_t limit, bool may_join, Instant now) {
   for (const Advice& advice : planner_.look(kRegionsPerSlice, mood, now)) {
     upkeep_.add(advice, now);
   }
-  next_look_ =
+  rest_until_ =
       now + (thread_cpu_time() - before) * (mood.is_pressed ? kRestWhenPressed : kRestWhenCalm);
-  if (planner_.is_between_passes()) {
-    const Duration calm_for = now - std::max(grew_at_, pressed_at_);
-    const Duration busy =
-        headroom_.time_to_take(limit / kTakenPerPassDivisor, kShortestPass, kLongestBusyPass);
-    next_look_ = std::max(
-        next_look_, pass_began_at_ + std::clamp(calm_for / kCalmTimeDivisor, busy, kLongestPass));
+}
+
+Instant ContainerEvictor::next_look(uint64_t limit, Instant now) const {
+  if (!planner_.is_between_passes()) {
+    return rest_until_;
   }
+  const Duration calm_for = now - std::max(grew_at_, pressed_at_);
+  const Duration busy =
+      headroom_.time_to_take(limit / kTakenPerPassDivisor, kShortestPass, kLongestBusyPass);
+  return std::max(rest_until_,
+                  pass_began_at_ + std::clamp(calm_for / kCalmTimeDivisor, busy, kLongestPass));
 }
 
 }  // namespace spillway::policy

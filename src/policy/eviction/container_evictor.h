@@ -47,7 +47,8 @@ class ContainerEvictor {
   uint64_t find_free_bytes(const Pressure& pressure, uint64_t usage, Instant now);
   bool is_pressed(Instant now) const;
   bool make_room(uint64_t lacking, uint64_t headroom, Instant now);
-  void look(uint64_t limit, bool may_join, Instant now);
+  void look(bool may_join, Instant now);
+  Instant next_look(uint64_t limit, Instant now) const;
 
   const Cgroup cgroup_;
   CgroupRegions regions_;
@@ -66,7 +67,7 @@ class ContainerEvictor {
   Instant grew_at_{};
   Instant pressed_at_{};
   Instant pass_began_at_{};
-  Instant next_look_{};
+  Instant rest_until_{};
 };
 
 }  // namespace spillway::policy

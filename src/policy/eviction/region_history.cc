@@ -45,6 +45,7 @@ void RegionHistory::observe(const RegionSample& sample, Instant now) {
   accessed_ = accessed;
   swapped_ = swapped;
   accessed_pages_ = count_pages(sample.accessed);
+  is_partly_freed_ |= is_huge_ && swapped == 0 && count_pages(sample.present) < kRegionPages;
   is_huge_ = sample.is_huge;
   is_full_ = count_pages(sample.present) >= kNearlyAllPages;
   has_been_out_ |= swapped != 0;
@@ -76,15 +77,18 @@ void RegionHistory::note_cleared(Instant now) {
   dense_uses_ = was_full_when_cleared_ && accessed_pages_ >= kNearlyAllPages ? dense_uses_ + 1 : 0;
   was_full_when_cleared_ = is_full_;
   accessed_pages_ = 0;
+  is_partly_freed_ = false;
   cleared_at_ = now;
   wait_ = std::min<Duration>(wait_ * kWaitGrowth, kWaitPerBit * kRegionPages);
 }
 
-// One that has gained pages at the last look is still being filled.
+// One that has gained pages at the last look is still being filled. The freed part of a huge page
+// stays charged until the page is split, and clearing splits it.
 bool RegionHistory::is_due_for_clearing(Instant now, int haste) const {
   const Duration longest =
       std::max<Duration>(kWaitForFewBits, kWaitPerBit * (is_huge_ ? 1 : accessed_pages_));
-  return accessed_ != 0 && now > grew_at_ && now - cleared_at_ >= std::min(wait_, longest) / haste;
+  return is_partly_freed_ || (accessed_ != 0 && now > grew_at_ &&
+                              now - cleared_at_ >= std::min(wait_, longest) / haste);
 }
 
 // Memory that has come back from swap may well leave again, and joining would lose its copy there.

@@ -46,6 +46,7 @@ class RegionHistory {
   unsigned accessed_pages_ = 0;
   unsigned dense_uses_ = 0;
   bool is_huge_ = false;
+  bool is_partly_freed_ = false;  // Since it was a huge page, and not cleared since.
   bool was_full_when_cleared_ = false;
   bool is_full_ = false;
   bool has_been_out_ = false;
