@@ -529,7 +529,7 @@ not line by line. Only the two restored tests and the referee's trial were run. 
 
 | test | change | verdict |
 |---|---|---|
-| The other hazards on cgroup v1 | No rseq (bug 440), and the excuse of bug 1351 | **Wider than the bug,** which was seen only in `flood_by_populate`. They ran only under `long` on swap, but with no excuse. A wrong byte still fails. On v2, with no excuse, CI runs about 15. |
+| The other hazards on cgroup v1 | No rseq (bug 440), and the excuse of bug 1351 | **Wider than the bug,** which was seen only in `flood_by_populate`, and in no hazard of one CI run. They ran only under `long` on swap, but with no excuse. A wrong byte still fails. On v2, with no excuse, CI runs about 15. |
 | `test_a_server_outlasts_sockets_that_fill_its_limit` | It passed under the pager, and is now an expected failure. | The product is weaker (bug 1350). Only the adviser's own message for that kill is excused. |
 | The audit, with programs | The swap server is paused, and pages are lost, only in a guest. | Forced by the machine's one swap. The guest checks bytes and `SIGBUS` but no deadline, and has one program, not two. Of the four clusters that share a disk, one has programs; that test was not run. |
 | The audit's last check of P5 | Changed after it failed: if swap holds no more pages than others have written since, it runs `swap off` first. | The old check was wrong where something else writes to swap, and is unchanged elsewhere. **On such a machine it no longer sees empty slabs that an area keeps.** `freed_programs` and `test_dead_pages` bound what is stored. |
@@ -554,6 +554,8 @@ not line by line. Only the two restored tests and the referee's trial were run. 
 | `tests/{operations,soak,promises,machines,package,kubernetes}`, the rest of the audit | They run on swap. | As strict, with the same limits. Only the pager's cases went. The soak gains the seven hazards that it left out, or their opposites. |
 | `tests/programs` | No refusal is accepted, and more of them prove that pages were out. | Stricter. `children_end_during_stops` went because it fails with no paging at all. |
 | The ported `test_{run,run_signals,totals,discovery,doctor,pods,attach,containers,local_loans,blocked_log}` | The pager's cases went. | As strict, but for the rows above. |
+| `ScanEvictionTest` | Replaced by `EvictionTest`, with the policy | Two of three keep their bounds, on a model of regions. `NothingIsEvictedWhileThereIsRoom` has no equal for a limit that is lifted; a job at 98% is now tried on the real kernel. `test_read_ahead` is in `test_policy`, unchanged. |
+| `other_socket.sh` | One drain in the log, not two | As strict: the service now stops once. |
 | `vm.py`, `loop_device_test`, `seal_test`, `test_slow_disk`, `test_metrics`, the alerts' test, `test_hostile_donor` | They follow the code. | As strict. |
 
 ### Gone with their mechanism
@@ -572,5 +574,7 @@ not line by line. Only the two restored tests and the referee's trial were run. 
 | M11 | Narrower, as bug 814 needs, and in the changelog. |
 | F5, F28 | Pages stay degraded while a rack that they need has no room (1203, 1222). In the changelog. |
 | F27, F37 | F37 and half of F27 described `disk_copy`, which was already refused. |
+| W15 | Twelve threads, not nine, for the new policy. In the changelog. |
+| B4, B5, F19, G7, W1, W2, W6 | The promises stand, and their checks now name open bugs or a limit of kernels before 6.15. |
 | B1, B2, F21, F26, G2, G4, G20, M7 | Stronger. |
 | The page's own rule | "No row is ever weakened" became "only together with the changelog". |
