@@ -3,7 +3,7 @@
 Status: open. Found by: an independent check of the policy, in guests.
 
 **How it shows.** With huge pages set to `never` and a limit of 256 MiB, a job used 192 MiB, of which the policy joined 162. It freed three quarters of each 2 MiB with `MADV_DONTNEED`, and took 176 MiB more.
-So it used 224 MiB, and on Linux 6.1 with cgroup v1 it had 90 of them in swap. On 6.12 with v2 it had none. Every byte was right, and neither was killed, with a total of 256 MiB.
+So it used 224 MiB, and on Linux 6.1 with cgroup v1 it had 90 of them in swap. On 6.12 with v2 it had none, nor had a job of twice the size on 6.18 with v1. Every byte was right, and neither was killed, with a total of 256 MiB.
 
 **Likely cause.** The freed part of a huge page stays charged until the kernel splits that page, and the policy counts it as used.
 

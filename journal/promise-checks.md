@@ -698,3 +698,38 @@ One run of `make promises`, six at a time on 20 cores, while guests used the oth
 
 An independent record, with a checker of its own, ran on the same commit: 25 runs, with 3.9 million page reads and no wrong one. Two of its jobs did not end.
 In one, beyond the fault model, a request waited while a holder had come back under another name (probably 1260). The other is [bug 1330](bug-1330-a-guest-stands-still.md).
+
+## An independent record after the pager's removal, up to 086a32e2
+
+Its tools are not the project's, and were written by someone who wrote none of that code. They began on a94f875f, and ran on five cores that other work also used.
+**No read was wrong or failed, no write failed, and no page was lost.** The recorder caught a stale, a foreign, a zeroed and a flipped page that were planted, and the paged program a flipped bit.
+
+| what ran | in all | of that, on 086a32e2 |
+|---|---|---|
+| NBD clients under uneven load, while hosts and racks were killed, paused, cut off, drained, restarted with old or empty disks, and reclaimed | 58 trials, 27 of them mixed with a build of 2642cefe; 1,655 faults, 27.2 million pages read | 24 trials, 7.5 million pages |
+| Reclaims among those | 742, the slowest in 0.65 s | 269 |
+| Full pools with no local disk and writers waiting | 7 trials, 1.1 million pages read | 1 |
+| Short-lived volumes that died amid faults | 945; all was free within 2.2 s of the last fault | 433 |
+| Slab files and state that 2642cefe wrote | 42 of 42 opened whole | 21 |
+| Its swap server, taken over under load in a guest, on ublk, NBD and loop devices | 6, two of them downgraded and upgraded again | 3 |
+| Programs of 48 to 512 MiB that fork, free, move, lock and share memory, and check every byte; on Linux 6.1, 6.12, 7.3 and the machine's 6.18, most of them amid faults | 25 runs, 23 million pages | 12 runs |
+| The manual's steps for state, pinned folders, zones, the reserve, `forget`, and cloned, renamed or lost host keys; figures, metrics, options and settings against those of 2642cefe | All worked. Nothing is gone that the changelog does not name | The same, but for options and settings |
+| 17 scenarios of `make promises` without programs, seed 270111 | 25 promises held, and B5 broke in `reboots` (bug 57) | All |
+
+| what broke | then |
+|---|---|
+| B4: a coded volume at its borrow limit took no more writes, as with 2642cefe | Fixed, at the second attempt ([bug 1420](bug-1420-copies-fill-the-borrow-limit.md)). |
+| G7: the policy's joins got a job killed within its total | Fixed ([bug 1422](bug-1422-joins-fill-holes.md)). |
+| W15: on 8f2b3f74, two of three jobs at 98% of their limits were paged | 3cc55b85 fixed that. None of nine has been since. |
+| W6: a job that freed parts of huge pages was paged, on Linux 6.1 but not on 6.12 or 6.18 | Open ([bug 1423](bug-1423-freed-parts-of-huge-pages.md)). |
+| F5: pages stayed degraded in 6 of the 7 full pools | Open ([bug 1424](bug-1424-page-outs-still-take-room.md)). 2642cefe misses it on the same six seeds. |
+| After a downgrade, a volume's files stay on local disk | Open ([bug 1421](bug-1421-a-downgrade-leaves-pinned-folders.md)). |
+
+**Two checks asked for more than is promised, and were changed after they had failed.** Nobody else has reviewed that.
+
+- Two trials with 4+2 on six racks stayed crowded while a rack was full, which F5 now allows. The check excuses that only while fewer racks have room than a stripe has members.
+- On Linux 6.1 and 6.12 up to 88 MiB of slabs stayed lent after the last container, for under 1 MiB of slots that the kernel caches. On 7.3 nothing did. Four guests failed on that or on a figure that the check counted twice.
+  It now holds them to the bounds of [the sweep's page](../docs/sweep.md).
+
+**Not checked:** the other scenarios of `make promises`, the audit and the soak; the brief's sizes, and separate machines; slow or failing disks; faults beyond the model, and so what merging does to a lost page's neighbours;
+the hook, Kubernetes and the package. In guests the policy sent at most 85 MiB of a job out as huge pages, so most of that path ran only on the machine, with cgroup v1.
