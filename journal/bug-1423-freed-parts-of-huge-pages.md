@@ -10,4 +10,6 @@ So it used 224 MiB, and on Linux 6.1 with cgroup v1 it had 90 of them in swap. O
 **Tried.** The policy no longer counts that part while nothing is in swap, and splits such a page at its next look. The same job then had 17 and 19 MiB in swap, mostly by the kernel's choice: it grows again
 before an emulated agent has looked. One run without the change had about as much, so the gain is not shown. On Linux 7.3 a job like it was not paged either way.
 
+**Since 3f7b58ca,** which splits such pages, that job had 25 MiB in swap on 6.1, in one run on crowded cores. The kernel chose most of them.
+
 **Test.** `EvictionTest.AnIdleHugePageThatIsPartlyFreedIsClearedAtOnce` holds the split. None shows the bug.

@@ -725,6 +725,8 @@ Its tools are not the project's, and were written by someone who wrote none of t
 | F5: pages stayed degraded in 6 of the 7 full pools | Open ([bug 1424](bug-1424-page-outs-still-take-room.md)). 2642cefe misses it on the same six seeds. |
 | After a downgrade, a volume's files stay on local disk | Open ([bug 1421](bug-1421-a-downgrade-leaves-pinned-folders.md)). |
 
+A short form ran again on 3cb69278, with new seeds: 12 more trials, the 21 upgrades, the manual's steps and five guests. All held, but for F5 in its full pool.
+
 **Two checks asked for more than is promised, and were changed after they had failed.** Nobody else has reviewed that.
 
 - Two trials with 4+2 on six racks stayed crowded while a rack was full, which F5 now allows. The check excuses that only while fewer racks have room than a stripe has members.
