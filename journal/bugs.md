@@ -673,3 +673,4 @@ These were still open in the userfaultfd pager when [it was removed](removing-th
 | [1390](bug-1390-late-on-small-pages.md) | Without huge pages a large reclaim was late, and reported success |
 | [1420](bug-1420-copies-fill-the-borrow-limit.md) | A coded volume at its borrow limit took no more writes, for good |
 | [1422](bug-1422-joins-fill-holes.md) | Joining regions got a job killed within its total |
+| [1440](bug-1440-cgroup-outlives-its-run.md) | `run` could end before its cgroup was removed |

@@ -77,12 +77,16 @@ void drop_dead_swap_cache(const Cgroup& cgroup) {
   }
 }
 
-// The kernel may still be freeing the memory of a process that has left the cgroup's list.
+// The memory of a process that has left the cgroup's list may not be freed yet. The freeing does
+// not even begin until advice that the agent is giving it has ended, which can wait for the device.
 void await_freeing_of_slots(const Cgroup& cgroup, const Meter& meter) {
-  for (uint64_t before = UINT64_MAX; cgroup.has_pages_in_swap();
-       std::this_thread::sleep_for(50ms)) {
-    if (const uint64_t swap = meter.charges().swap; swap >= std::exchange(before, swap)) {
-      return;
+  constexpr Duration kPatience = 2s;  // In which no slot is freed.
+  Instant deadline = Instant::max();
+  for (uint64_t least = UINT64_MAX; cgroup.has_pages_in_swap() && monotonic_now() < deadline;
+       std::this_thread::sleep_for(20ms)) {
+    if (const uint64_t swap = meter.charges().swap; swap < least) {
+      least = swap;
+      deadline = monotonic_now() + kPatience;
     }
   }
 }

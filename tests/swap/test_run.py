@@ -4,6 +4,7 @@ import os
 import pty
 import re
 import subprocess
+import threading
 import time
 
 import pytest
@@ -156,3 +157,14 @@ def test_a_child_that_has_left_the_cgroup_keeps_its_pages(contain, parent):
     assert puppet.bytes_out() >= 48 * MIB
     time.sleep(1)  # The job's cgroup is now empty.
     puppet.do("check", "write", "check")
+
+
+def test_the_cgroup_is_removed_though_the_jobs_memory_is_freed_late(contain, parent):
+    """Bug 1440. The child that leaves stands for the memory of a dead process that the agent is advising."""
+    container = contain(16 * MIB, "sh", "-c", f"exec 3<&0; {PUPPET} <&3 &")
+    puppet = Puppet(container.process)
+    puppet.do("grow 128")
+    (parent.path / "cgroup.procs").write_text(str(puppet.pid))
+    threading.Timer(0.5, container.process.stdin.close).start()
+    assert container.process.wait(60) == 0
+    assert not container.cgroup.path.exists()

@@ -196,13 +196,11 @@ MemoryBreakdown Cgroup::breakdown() const {
 
 bool Cgroup::has_pages_in_swap() const {
   constexpr uint64_t kUncertainPerProcessor = 128 * kPageSize;
-  const MemoryBreakdown parts = breakdown();
-  const uint64_t swapped =
-      version_ == 1
-          ? parts.swapped
-          : minus_or_zero(to_number(read_file(here_ / "memory.swap.current").value_or("")),
-                          parts.swap_cache);
-  return swapped > kUncertainPerProcessor * ::get_nprocs();
+  // The count of swap in memory.stat can be 2 s old, however much has changed.
+  const Path file = here_ / (version_ == 1 ? "memory.memsw.usage_in_bytes" : "memory.swap.current");
+  const uint64_t charged = to_number(read_file(file).value_or(""));
+  const uint64_t in_memory = version_ == 1 ? usage() : breakdown().swap_cache;
+  return minus_or_zero(charged, in_memory) > kUncertainPerProcessor * ::get_nprocs();
 }
 
 std::optional<uint64_t> Cgroup::limit() const {
