@@ -32,6 +32,10 @@ Pages spilled_shared(std::source_location where = std::source_location::current(
 // Gives the kernel every reason to page out whatever else there is.
 void press_on_memory();
 
+// A policy that reads page tables can meet other pressure with the pressing pages themselves, and
+// leave lone or shared ones in for good. This it cannot see, so the kernel takes the oldest pages.
+void press_with_unmapped_pages();
+
 // Writes other pages until all of these are out, or failing that, half. Fails if fewer are.
 void push_out(const Pages& pages, std::source_location where = std::source_location::current());
 

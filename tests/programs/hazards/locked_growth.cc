@@ -70,6 +70,7 @@ void widen_locked_window(size_t old_pages, size_t count, int protection) {
   SYS(mlock(window, kPage));
   SYS(mprotect(window, kPage, protection));
   press_on_memory();
+  press_with_unmapped_pages();
   expect_were_out(absent_pages(pages.at(0), count), 1);
   Pages view = pages;
   view.now_at(move_and_extend(window, old_pages, count, area.at(0)), count);

@@ -65,11 +65,29 @@ void press_on_memory() {
   }
 }
 
+void press_with_unmapped_pages() {
+  constexpr size_t kPagesAtOnce = 16;
+  // Pages that are used again join the kernel's active list, which ages only as it grows.
+  constexpr int kUses = 3;
+  constexpr size_t kMargin = 32 * kPagesPerMiB;  // Reading ahead must not fetch its neighbours.
+  const Pages pressure = Pages::map(oversize_pages() + 2 * kMargin, kAnonymousShared);
+  for (size_t first = kMargin; first < kMargin + oversize_pages(); first += kPagesAtOnce) {
+    for (int use = 0; use < kUses; ++use) {
+      for (size_t page = first; page < first + kPagesAtOnce; ++page) {
+        *static_cast<volatile char*>(pressure.at(page)) = 1;
+      }
+      SYS(madvise(pressure.at(first), kPagesAtOnce * kPage, MADV_DONTNEED));
+    }
+  }
+  SYS(munmap(pressure.at(0), pressure.bytes()));
+}
+
 void push_out(const Pages& pages, std::source_location where) {
   constexpr int kMostRounds = 20;
   for (int round = 0; round < kMostRounds && pages.pages_out() < pages.count(); ++round) {
     const Pages pressure = spilled();
     SYS(munmap(pressure.at(0), pressure.bytes()));
+    press_with_unmapped_pages();
   }
   expect_were_out(pages.pages_out(), pages.count() / 2, where);
 }

@@ -26,6 +26,7 @@ void expect_read_only_pages_stay_in_use(const std::function<void(const Pages&, c
   constexpr int kMostRounds = 20;
   for (int round = 0; round < kMostRounds && pages.pages_out() < pages.count(); ++round) {
     press_on_memory();
+    press_with_unmapped_pages();
   }
   char* const last = pages.at(pages.count() - kPagesInUse);
   expect_were_out(absent_pages(last, kPagesInUse), kPagesInUse);

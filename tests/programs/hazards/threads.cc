@@ -97,6 +97,7 @@ HAZARD(futex_on_cold_pages) {
   for (int round = 0; round < kMostRounds && out == 0; ++round) {
     const Pages pressure = spilled();
     pressure.check_all();
+    press_with_unmapped_pages();
     for (size_t i = 0; i < kSleepers * stride; i += stride) {
       out += pages.is_out(i) ? 1 : 0;
     }

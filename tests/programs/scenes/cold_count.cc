@@ -32,6 +32,7 @@ HAZARD(header_of_sendmmsg_goes_cold_while_it_waits) {
     SYS(poll(&begun, 1, -1));
     for (int round = 0; round < 3 || (round < 20 && !pages.is_out(page)); ++round) {
       SYS(munmap(spilled().at(0), pages.bytes()));
+      press_with_unmapped_pages();
     }
     expect_were_out(pages.is_out(page) ? 1 : 0, 1);
     size_t arrived = 0;

@@ -81,6 +81,7 @@ HAZARD(sharer_has_its_exit_word_in_shared_memory) {
       SYS(clone(wait, stack.at(kOwnStackPages - 1), kShareMemory | CLONE_CHILD_CLEARTID | SIGCHLD,
                 &cold, nullptr, nullptr, word));
   for (int round = 0; round < 12 && !pages.is_out(0); ++round) {
+    press_with_unmapped_pages();
     for (size_t page = 2 * kPagesPerMiB; page < pages.count(); ++page) {
       pages.write(page);
     }
@@ -128,6 +129,7 @@ HAZARD(deep_handler_interrupts_a_wait_for_a_priority_inheriting_mutex) {
   unseen.interrupt();
   usleep(100'000);
   for (int round = 0; round < 6 && !pages.is_out(pages.count() / 2); ++round) {
+    press_with_unmapped_pages();
     SYS(munmap(spilled().at(0), first.bytes()));
   }
   resumed.post();

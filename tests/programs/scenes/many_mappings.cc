@@ -74,7 +74,9 @@ void grow_in_steps(const std::function<void*(size_t bytes)>& grow) {
   }
   const size_t after = count_mappings();
   EXPECT(after <= before + kTolerated, "it has gained {} mappings", after - before);
-  expect_were_out(blocks.front().pages_out() + blocks[blocks.size() / 3].pages_out(), 1);
+  size_t out = 0;
+  std::ranges::for_each(blocks, [&](const Pages& block) { out += block.pages_out(); });
+  expect_were_out(out, limit_pages());
   std::ranges::for_each(blocks, [](const Pages& block) { block.check_all(); });
 }
 

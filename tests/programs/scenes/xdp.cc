@@ -28,6 +28,7 @@ HAZARD(cold_or_untouched_pages_are_registered_for_packets) {
   clean.write_all();
   for (int round = 0; round < 20 && std::min(cold.pages_out(), clean.pages_out()) == 0; ++round) {
     press_on_memory();
+    press_with_unmapped_pages();
   }
   expect_were_out(std::min(cold.pages_out(), clean.pages_out()), 1);
   register_for_packets(untouched);
