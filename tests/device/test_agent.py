@@ -127,7 +127,8 @@ def test_a_donor_makes_way_for_a_local_job_and_offers_again(cleanup, start_clust
     cgroup = cleanup.enter_context(Cgroup.create(limit))
     cluster = start_cluster(hosts=3, lend="1G", slab="4M")
     donor = cluster[1]
-    donor.configure(watch_cgroup=str(cgroup.path), headroom=headroom, calm_seconds=3)
+    # It can afford about 440 MiB, and the device is to fill 400 of them.
+    donor.configure(watch_cgroup=str(cgroup.path), headroom=headroom, calm_seconds=3, reserve_percent=0)
     donor.restart(cgroup.wrap([]))
     assert donor.status()["offer_bytes"] <= limit - headroom
     device = start_device(cluster[0], 400 * MIB)

@@ -42,7 +42,7 @@ def test_a_sound_host_passes(cluster):
         assert says(report, "ok", subject)
     assert says(report, "ok", "cgroups") or says(report, "warn", "cgroups", "version 2")
     assert says(report, "ok", "peers", "4 of 4")
-    assert says(report, "ok", "peers", "4.0 GiB", "4 racks")
+    assert says(report, "ok", "peers", "3.6 GiB", "4 racks")  # A tenth of 4 GiB is kept for repairs.
     assert cluster.lent_bytes() == 0
 
 
