@@ -516,7 +516,7 @@ By a second reader, who wrote none of the changes but the upper bound in the sec
 ## Since 2642cefe
 
 By a reader who made none of the changes, from the diffs. The deleted files of `tests/pager` were judged by their tests' names and by what is said to replace them,
-not line by line. Only the two restored tests and the referee's trial were run. No planted bug of the simulator or the audit was changed, and no seed of the simulator or the soak.
+not line by line. Only the three restored tests and the referee's trial were run. No planted bug of the simulator or the audit was changed, and no seed of the simulator or the soak.
 
 ### Weaker, and put back
 
@@ -524,6 +524,7 @@ not line by line. Only the two restored tests and the referee's trial were run. 
 |---|---|---|
 | `swap/test_program_hazards` | On cgroup v1, 19 hazards that had passed with rseq ran without it, and any `ENOMEM` or `EFAULT` was excused as bug 1351. A lost page gives `EFAULT` too. | Those 19, `one_large_populate` and `one_large_read` have rseq and no excuse: 4 runs of 4 passed, on two cores. No hazard is excused if its host has lost a page. |
 | `test_all_that_a_slow_disk_allows_is_back_in_time_with_no_donor` | It no longer waited until nine tenths of the offer was lent. | It does: 4 of 4 passed. |
+| `test_a_herd_spreads_...` | All three cases ran with no reserve for repairs, after the one at 90% had put 0.6% on disk. | The one at 25% has the default reserve again: 1 of 1 passed. The others need the last tenth of the pool. |
 
 ### Weaker, and left so
 
@@ -547,7 +548,7 @@ not line by line. Only the two restored tests and the referee's trial were run. 
 | `Referee::is_as_whole_as_can_be`, `VolumeModel` | Crowded pages may stay degraded if no rack that they lack has room. What counts as room was narrowed twice, after seeds failed. | As strict: before, the volume judged that itself and showed zero. A volume that was made never to spread fails seeds 33 and 165, the first in each 150. `check_spread` is new. |
 | `test_rack_and_host`, `test_crowded_beside_other_slabs`, `test_crowding_in_place`, `Crowded.*` | Crowded pages are degraded at once (1203, 1222). | Stricter, and two expected failures are gone. |
 | `test_one_zone_left`, `OwnZone.*` | The write waits (982). | Stricter. The old ones demanded the bug. |
-| `FullDisks`, `LastCopiesParked`, `UnsavedLimit`, `quota_test`, `test_waiting_requests`, `tests/security`, `unparking`, both tests of renewals | `reserve_percent = 0` | Unchanged, under the setting that still fills a pool (1370). But no renewal or attack meets a full pool with the default. |
+| `FullDisks`, `LastCopiesParked`, `UnsavedLimit`, `quota_test`, `test_waiting_requests`, `tests/security`, `unparking`, both tests of renewals, `test_a_donor_makes_way_...` | `reserve_percent = 0` | Unchanged, under the setting that still fills a pool (1370). But no renewal or attack meets a full pool with the default. |
 | `test_forget`, `forgetting`, `test_donors_gaps` | `forget` runs on each donor, and no address is trusted (814). | Stricter. A donor now leaves it to the command to refuse a host of which another volume talks. |
 | `test_old_state`, `test_moved_disk`, `test_local_disk`, `LastingState.*` | State needs its witness, and folders are pinned (801, 803). | Stricter, and two expected failures are gone. The tests of rescuing deleted files went with that. |
 | `test_replaced_donor`, `mismatch_test`, `other_protocols`, `wire.py`, the fuzzers, the nemesis | Protocol 6, and hosts' keys | As strict or stricter. Protocol 5 keeps its fingerprint, and the test of protocol 4 has its equal in `test_older_version`. |
@@ -555,6 +556,8 @@ not line by line. Only the two restored tests and the referee's trial were run. 
 | `tests/programs` | No refusal is accepted, and more of them prove that pages were out. | Stricter. `children_end_during_stops` went because it fails with no paging at all. |
 | The ported `test_{run,run_signals,totals,discovery,doctor,pods,attach,containers,local_loans,blocked_log}` | The pager's cases went. | As strict, but for the rows above. |
 | `ScanEvictionTest` | Replaced by `EvictionTest`, with the policy | Two of three keep their bounds, on a model of regions. `NothingIsEvictedWhileThereIsRoom` has no equal for a limit that is lifted; a job at 98% is now tried on the real kernel. `test_read_ahead` is in `test_policy`, unchanged. |
+| `push_out` and about ten hazards | After one failed to get its page out, they also press with pages that the policy cannot see. | As strict: only the set-up changed, and it must still succeed. It does show that the policy can leave a cold page in for good. `memory_grows_by_*` asks for more pages out, but not for given ones. |
+| `test_a_sound_host_passes` | 3.6 GiB of room, not 4.0 | As strict: the rest is the reserve. |
 | `other_socket.sh` | One drain in the log, not two | As strict: the service now stops once. |
 | `vm.py`, `loop_device_test`, `seal_test`, `test_slow_disk`, `test_metrics`, the alerts' test, `test_hostile_donor` | They follow the code. | As strict. |
 

@@ -13,15 +13,15 @@ SLABS_NEEDED = 4  # Two, with two copies of each.
 EMPTIER_BY = 10
 
 
-def herd(hosts, racks, volumes, fullness, processes):
-    """The volumes need `fullness` of the pool, none of which is kept for repairs.
+def herd(hosts, racks, volumes, fullness, processes, reserve_percent=0):
+    """The volumes need `fullness` of the pool, the donors' reserve for repairs included.
 
     One host in forty offers ten times the usual.
     """
     weights = [EMPTIER_BY if i % 40 == 1 else 1 for i in range(hosts)]
     pool_slabs = volumes * SLABS_NEEDED / fullness
     offers = [round(pool_slabs * weight / sum(weights)) * SLAB for weight in weights]
-    with Cluster(hosts, racks, lend=0, slab=SLAB, reserve_percent=0) as cluster:
+    with Cluster(hosts, racks, lend=0, slab=SLAB, reserve_percent=reserve_percent) as cluster:
         for host, offer in zip(cluster.hosts, offers):
             host.lend(offer)
         borrower_hosts = [cluster[i % hosts] for i in range(volumes)]

@@ -55,9 +55,9 @@ def test_both_holders_reclaim_gigabytes_that_paused_borrowers_have_just_written(
 
 
 @pytest.mark.alone
-@pytest.mark.parametrize("fullness", [0.25, 0.9, 1.3])
-def test_a_herd_spreads_by_free_memory_and_uses_the_disk_only_when_it_must(fullness):
-    figures = herd(hosts=40, racks=10, volumes=400, fullness=fullness, processes=2)
+@pytest.mark.parametrize("fullness, reserve_percent", [(0.25, 10), (0.9, 0), (1.3, 0)])
+def test_a_herd_spreads_by_free_memory_and_uses_the_disk_only_when_it_must(fullness, reserve_percent):
+    figures = herd(hosts=40, racks=10, volumes=400, fullness=fullness, processes=2, reserve_percent=reserve_percent)
     assert_intact(figures)
     assert figures["least_share_slabs"] >= 20
     assert figures["most_over_share"] <= 2
