@@ -63,6 +63,7 @@ class ModelTables : public RegionSource {
   }
 
   Counts counts;
+  bool is_shared = false;  // Its page tables do not show what is in swap.
   Planner::Mood mood{.is_pressed = true};
 
   Instant now() const { return now_; }
@@ -100,7 +101,11 @@ class ModelTables : public RegionSource {
   }
 
   std::optional<RegionSample> sample(RegionId id) override {
-    return regions_[id.start / kRegionBytes];
+    RegionSample region = regions_[id.start / kRegionBytes];
+    if (is_shared) {
+      region.swapped = {};
+    }
+    return region;
   }
 
  private:
@@ -163,6 +168,13 @@ TEST(EvictionTest, ALoopMissesLittleMoreThanItsExcess) {
   const RegionTrace more = loops_over(0, kModelRegions, 20);
   EXPECT_LT(process.region_ins_of(more),
             fewest_region_ins(more, kModelRegions, kModelLimit) * 3 / 2);
+}
+
+TEST(EvictionTest, ALoopOverSharedMemoryMissesAsLittle) {
+  ModelTables process(kModelRegions, kModelLimit);
+  process.is_shared = true;
+  process.run(loops_over(0, kModelRegions, 3));
+  EXPECT_LT(process.region_ins_of(loops_over(0, kModelRegions, 5)), 5 * kModelExcess * 3 / 2);
 }
 
 TEST(EvictionTest, ALoopThatHasShrunkToFitStopsPaging) {

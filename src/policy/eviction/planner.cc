@@ -49,7 +49,8 @@ std::optional<RegionSample> Planner::refresh(RegionId id, Region& region, Instan
   const std::optional<RegionSample> sample = source_.sample(id);
   region.looked_at = now;
   region.victim.reset();
-  region.pages = sample ? count_pages(sample->present) : 0;
+  const unsigned pages_before =
+      std::exchange(region.pages, sample ? count_pages(sample->present) : 0);
   if (!sample) {
     return sample;
   }
@@ -57,7 +58,7 @@ std::optional<RegionSample> Planner::refresh(RegionId id, Region& region, Instan
   const uint64_t left = minus_or_zero(swapped, std::exchange(region.swapped_pages, swapped));
   if (!std::exchange(region.was_paged_out, false)) {
     taken_by_kernel_ += left * kPageSize;
-  } else if (left == 0 && region.pages != 0) {
+  } else if (region.pages >= pages_before) {
     region.page_out_from = now + kRetryAfter;
   }
   region.history.observe(*sample, now);
@@ -150,6 +151,7 @@ void Planner::note_end(const Advice& advice, bool is_huge, Instant now) {
     region.is_busy = false;
     if (advice.freed_bytes != 0) {
       region.was_paged_out = true;
+      region.history.note_paged_out(advice.chunks);
     } else {
       region.history.note_cleared(now);
     }

@@ -26,7 +26,8 @@ RegionHistory::Milliseconds RegionHistory::stamp(Instant time) {
 void RegionHistory::observe(const RegionSample& sample, Instant now) {
   const ChunkSet present = chunks_with(sample.present);
   const ChunkSet accessed = chunks_with(sample.accessed);
-  const ChunkSet swapped = chunks_with(sample.swapped);
+  paged_out_ &= known_ & ~present;
+  const ChunkSet swapped = chunks_with(sample.swapped) | paged_out_;
   end_uses(accessed_ & ~accessed, now);  // The kernel has cleared those bits, or taken the pages.
   known_ &= present | swapped;
   const ChunkSet touched = (accessed & ~accessed_) | (present & ~known_);

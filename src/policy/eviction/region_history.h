@@ -17,6 +17,8 @@ class RegionHistory {
 
   void observe(const RegionSample& sample, Instant now);
   void note_cleared(Instant now);
+  // Shared memory leaves no entry behind, so its page table alone would call it freed.
+  void note_paged_out(ChunkSet chunks) { paged_out_ |= chunks; }
 
   // `haste` divides the waits.
   bool is_due_for_clearing(Instant now, int haste) const;
@@ -43,6 +45,7 @@ class RegionHistory {
   ChunkSet present_ = 0;
   ChunkSet accessed_ = 0;
   ChunkSet swapped_ = 0;
+  ChunkSet paged_out_ = 0;
   unsigned accessed_pages_ = 0;
   unsigned dense_uses_ = 0;
   bool is_huge_ = false;
