@@ -29,3 +29,7 @@ Since [bug 363](bug-363-merged-reads.md)'s fix each page is a request, and takes
 **Tests.** The five guests of `test_server_faults.py` that time a stall are expected to fail if it takes 2 to 6 s, or the guest over 240 s. They go on to make every other check.
 A stall is excused only in proportion to how much slower than on a quiet machine the guest filled its memory, before the first kill.
 **That is weaker** on a slow machine only. `test_a_hundred_kills`, among the long tests, still demands the 2 s.
+
+**Seen again, on NBD and quiet cores.** One wait took 2,138 ms. It began 0.5 s after one kill and spanned the next, 1.1 s later, so it was probably two takeovers added: the kernel resends a dead socket's requests only about once a second.
+Sixteen more runs of the scene had at most 1,781 ms: up to 1,155 with [the policy](policy.md), and the higher figures with it standing aside. The test is unchanged, and can fail so again.
+Its excuse is scaled by a fill that took 13 s and now takes 7, so it excuses less than it did.

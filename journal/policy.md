@@ -6,6 +6,9 @@ a TLB shootdown for each dirty 4 KiB page, scattered slots, and LRU on loops. [T
 Unless said, figures are **single runs** at full size, 20% over, on 32-core EPYC virtual machines with cgroup v1, loop devices, two copies and 10 µs. Runs of one build differ by 0.1, and by more
 for JVMs, so trust the counters before the times. The seven engines, `matmul` and `graph` were tuned on. No held-out program was run.
 
+**Result.** [Three alternating rounds](../docs/speed.md) miss the aims of 1.15 and 1.5 for the worst. The policy reads more than the kernel's choice did on DuckDB (3.2 GiB for 1.2), Lucene (10.8 for 7.0) and H2 (5.9 for 4.3),
+and wins there only by cheaper transfers.
+
 ## What an earlier prototype found
 
 It had the same four ideas: bits from page tables, victims by likely next use, joining before a page-out, and written pages as the headroom. Five engines that it had not seen went from 1.78 to 1.28,
@@ -98,6 +101,7 @@ Slowdowns of the kept version, before [bug 1422](bug-1422-joins-fill-holes.md)'s
   In `matmul` most were even on the active list, as refaults. Giving the kernel its turn cut H2's traffic by a fifth and not its time, and freed nothing in DuckDB. It was not kept.
 - I took those pages for the largest lever. In a loop they are used in the next pass, so there they cost nothing.
 - The first build did nothing, in silence: a thread with descriptors of its own cannot use a `Cgroup`, whose paths lead through the process's. The counts that the agent now logs come from that.
+- Shared memory leaves no entry when it is paged out, so its history was forgotten, and a loop over it read 1,268 MiB where it now reads about 600.
 - In an emulated guest the deciding thread took 30% of a processor for a job that paged 2 MiB/s. Its pace now follows the container's.
 
 ## Levers not yet tried
