@@ -83,7 +83,7 @@ Slowdowns of the kept version, before [bug 1422](bug-1422-joins-fill-holes.md)'s
 | 2642cefe | 1.71 | 1.45 | 2.11 | 1.36 | 1.61 | 3.61 | 1.88* | 1.38 | 2.34 | 4.30 | 2.40 | 4.96* |
 | the policy | 1.12 | 1.19 | 1.26 | 1.15 | 1.31 | 2.24 | 0.95 | 1.30 | 2.22 | 3.81 | 1.77 | 4.67* |
 
-- memcached took 355,000 major faults for 285,000, so on a quiet host it may be slower. The cause is not known.
+- memcached took 355,000 major faults for 285,000, and on a quiet host [it is 9% slower](../docs/speed.md#what-these-figures-leave-out). The cause is not known.
 - `jvm` moved twice the bytes for a small gain. `bgsave` was only 8% over its limit under the policy, since fewer of its pages were copied.
 - In `pool`, huge pages that a fork shares were advised out again every second, in vain. The agent's log counts what was advised.
 - A figure under 1 can be noise, or the gain from joined regions. What the policy gives a job with enough memory was not timed.
@@ -102,6 +102,8 @@ Slowdowns of the kept version, before [bug 1422](bug-1422-joins-fill-holes.md)'s
 - I took those pages for the largest lever. In a loop they are used in the next pass, so there they cost nothing.
 - The first build did nothing, in silence: a thread with descriptors of its own cannot use a `Cgroup`, whose paths lead through the process's. The counts that the agent now logs come from that.
 - Shared memory leaves no entry when it is paged out, so its history was forgotten, and a loop over it read 1,268 MiB where it now reads about 600.
+- On cgroup v2 a container of 16 MiB once peaked at 17, which fits two joins charged past `memory.high` by our threads. Small containers are now left to the kernel there.
+  Larger ones can still pass their limit by a few MiB for a moment; making room before a join, as fetching does, is not built.
 - In an emulated guest the deciding thread took 30% of a processor for a job that paged 2 MiB/s. Its pace now follows the container's.
 
 ## Levers not yet tried

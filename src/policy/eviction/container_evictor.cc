@@ -7,6 +7,8 @@
 namespace spillway::policy {
 namespace {
 
+// A join's huge page is charged past a soft limit, which is too much for a smaller container.
+constexpr uint64_t kLeastSoftLimit = 64 * kMiB;
 constexpr uint64_t kWatchedFromPercent = 40;  // Of the limit.
 // Between steps. Near its limit a container may take this part of the limit meanwhile.
 constexpr Duration kShortestStep = 1ms;
@@ -65,7 +67,8 @@ Instant ContainerEvictor::step(const Pressure& pressure, Instant now) {
   makes_room_ = false;
   const uint64_t usage = cgroup_.usage();
   const bool is_spilling = pressure.swapped_bytes != 0;
-  if (usage < pressure.limit / 100 * kWatchedFromPercent && !is_spilling) {
+  if ((pressure.is_limit_soft && pressure.limit < kLeastSoftLimit) ||
+      (usage < pressure.limit / 100 * kWatchedFromPercent && !is_spilling)) {
     return now + kCountersInterval;
   }
   if (now - counters_read_at_ >= kCountersInterval) {
