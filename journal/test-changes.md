@@ -581,3 +581,10 @@ not line by line. Only the three restored tests and the referee's trial were run
 | B4, B5, F19, G7, W1, W2, W6 | The promises stand, and their checks now name open bugs or a limit of kernels before 6.15. |
 | B1, B2, F21, F26, G2, G4, G20, M7 | Stronger. |
 | The page's own rule | "No row is ever weakened" became "only together with the changelog". |
+
+Two later changes, read by a model that did not make them:
+
+| test | change | verdict |
+|---|---|---|
+| `device/test_recoding`, `although_they_have_filled_the_other_donors` | It failed once, 0.13 s after the donor's silence: it probably found no copies before the first were written, and so did not wait. It now waits for them first. | At least as strict. The pause is slightly longer. |
+| `EvictionTest.ALoopOverSharedMemoryMissesAsLittle` | New. | The others get the same samples as before. |

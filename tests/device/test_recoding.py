@@ -20,6 +20,7 @@ def test_although_they_have_filled_the_other_donors(start_cluster, start_device,
     data = device.fill()
     paused.pause()
     wait_until(lambda: "Page-outs will wait" in device.log.read_text(), "copies have taken the room")
+    wait_until(lambda: device.status()["makeshift_bytes"] != 0, "the first of them are written")
     if pool == "shared":
         rival = start_device(home, 8 * MIB)
         client = rival.connect()
