@@ -53,6 +53,7 @@ void Ledger::restore() {
                                         .id = label->id,
                                         .size = kept.size,
                                         .disk = std::move(kept.slab),
+                                        .header = {.state = SlabState::kBad},
                                         .standing = Standing::kTorn,
                                         .written_end = static_cast<uint32_t>(kept.size)});
     stats_.parked_bytes += kept.size;
@@ -103,7 +104,8 @@ void Ledger::reserve(uint64_t bytes, std::set<Origin> origins_at_share) {
   origins_at_share_ = std::move(origins_at_share);
 }
 
-Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms, bool for_repair) {
+Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms, bool for_repair,
+                      SlabHeader header) {
   if (terms.slab_size != options_.slab_size || load_for(tenant, for_repair).room == 0 ||
       quotas_.floods_the_disk(tenant.origin, env_.disk.releases_queued())) {
     return Outcome::kNoRoom;
@@ -125,11 +127,17 @@ Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms, bool f
     return Outcome::kNoRoom;
   }
   CHECK(tenant.slabs
-            .emplace(id, Slab{tenant, id, options_.slab_size, *std::move(memory), std::move(disk)})
+            .emplace(id, Slab{tenant, id, options_.slab_size, *std::move(memory), std::move(disk),
+                              std::move(header)})
             .second);
   stats_.lent_bytes += options_.slab_size;
   quotas_.note_lease(tenant.origin);
   return Outcome::kOk;
+}
+
+void Ledger::change_header(Slab& slab, const std::function<void(SlabHeader&)>& change) {
+  change(slab.header);
+  CHECK(slab.header.charter.size() <= kMaxCharterSize && slab.header.notes.size() <= kMaxNotesSize);
 }
 
 std::unique_ptr<DiskSlab> Ledger::reserve_disk(const Tenant& tenant, SlabId id) {
@@ -189,8 +197,9 @@ void Ledger::find_disk_for(Slab& slab) {
 
 bool Ledger::can_park(const Slab& slab) const {
   const uint64_t window = std::max(options_.parking_window, kMaxParkingSlabs * options_.slab_size);
-  return slab.disk && (slab.unsaved_bytes == 0 ||
-                       (env_.clock.now() >= disk_retry_at_ && parking_bytes_ < window));
+  return slab.disk && slab.header.state != SlabState::kFilling &&
+         (slab.unsaved_bytes == 0 ||
+          (env_.clock.now() >= disk_retry_at_ && parking_bytes_ < window));
 }
 
 void Ledger::park(Slab& slab) {
@@ -232,6 +241,9 @@ void Ledger::leave_on_disk(Slab& slab) {
   saver_.forget(slab);
   wake_write_policy_();
   slab.memory.reset();
+  change_header(slab, [](SlabHeader& header) {
+    header.state = header.state == SlabState::kBad ? SlabState::kBad : SlabState::kParked;
+  });
   stats_.lent_bytes -= options_.slab_size;
   stats_.parked_bytes += options_.slab_size;
   bytes_ever_parked_ += options_.slab_size;
@@ -241,6 +253,13 @@ void Ledger::leave_on_disk(Slab& slab) {
 void Ledger::return_to_memory(Slab& slab, std::unique_ptr<MemorySlab> memory) {
   CHECK(!slab.memory);
   slab.memory = std::move(memory);
+  change_header(slab, [](SlabHeader& header) {
+    if (header.charter.empty()) {
+      header.state = SlabState::kOpen;
+    } else if (header.state == SlabState::kParked) {
+      header.state = SlabState::kSealed;
+    }
+  });
   slab.while_in_memory = std::make_shared<bool>();
   slab.kept = slab.spare = false;
   slab.ousted_for.reset();

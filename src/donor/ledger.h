@@ -63,7 +63,10 @@ class Ledger {
   // Until the next call, these origins may not lease the last `bytes` of the offer, and nor may
   // volumes that are at their share.
   void reserve(uint64_t bytes, std::set<Origin> origins_at_share);
-  Outcome lease(Tenant& tenant, SlabId id, const LeaseTerms& terms, bool for_repair);
+  Outcome lease(Tenant& tenant, SlabId id, const LeaseTerms& terms, bool for_repair,
+                SlabHeader header = {});
+  // The whole change has been made when this returns, and a kill before then leaves none of it.
+  void change_header(Slab& slab, const std::function<void(SlabHeader&)>& change);
 
   void set_standing(Slab& slab, Standing standing);
   // Destroys the slab. That is the volume's own wish, so it gets no notice.

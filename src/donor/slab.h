@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "donor/slab_header.h"
 #include "env/environment.h"
 #include "protocol/messages.h"
 
@@ -22,6 +23,7 @@ struct Slab {
   uint64_t size;  // The donor's slab size, unless it has been kept from before a restart.
   std::unique_ptr<MemorySlab> memory;  // None once parked.
   std::unique_ptr<DiskSlab> disk;      // None on a donor that has no disk.
+  SlabHeader header;                   // Only Ledger::change_header() changes it.
   Standing standing = Standing::kLent;
   bool parking = false;  // Its memory goes as soon as all of it is saved.
   uint64_t reads = 0;
@@ -51,6 +53,7 @@ struct Slab {
 
   bool may_leave_memory() const { return unsaved_bytes == 0; }
   bool is_writable() const { return memory && !parking; }
+  bool takes_writes() const { return is_writable() && header.state == SlabState::kOpen; }
 };
 
 }  // namespace spillway
