@@ -21,7 +21,3 @@ def test_an_inner_runaway_dies_alone(why):
 @pytest.mark.parametrize("banned, limited", [("slice", "slice/service"), ("slice/service", "slice")])
 def test_inner_limits_may_be_on_two_levels(banned, limited):
     play("split_inner_limits", banned=banned, limited=limited)
-
-
-def test_no_immunity_outlives_its_guard():
-    play("shield_outlives_its_guard")

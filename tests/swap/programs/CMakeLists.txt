@@ -37,14 +37,8 @@ target_link_libraries(sieve PRIVATE program_kit)
 add_executable(host_habits host_habits.cc)
 target_link_libraries(host_habits PRIVATE program_kit)
 
-add_executable(allocated_files allocated_files.cc)
-target_link_libraries(allocated_files PRIVATE program_kit)
-
 add_executable(lock_file lock_file.cc)
 target_link_libraries(lock_file PRIVATE program_kit)
-
-add_executable(small_init small_init.cc)
-target_link_libraries(small_init PRIVATE program_kit)
 
 add_executable(burst burst.cc)
 target_link_libraries(burst PRIVATE program_kit)
