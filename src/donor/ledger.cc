@@ -53,7 +53,7 @@ void Ledger::restore() {
                                         .id = label->id,
                                         .size = kept.size,
                                         .disk = std::move(kept.slab),
-                                        .header = {.state = SlabState::kBad},
+                                        .header = {.clock = kLostClock},
                                         .standing = Standing::kTorn,
                                         .written_end = static_cast<uint32_t>(kept.size)});
     stats_.parked_bytes += kept.size;
@@ -241,9 +241,6 @@ void Ledger::leave_on_disk(Slab& slab) {
   saver_.forget(slab);
   wake_write_policy_();
   slab.memory.reset();
-  change_header(slab, [](SlabHeader& header) {
-    header.state = header.state == SlabState::kBad ? SlabState::kBad : SlabState::kParked;
-  });
   stats_.lent_bytes -= options_.slab_size;
   stats_.parked_bytes += options_.slab_size;
   bytes_ever_parked_ += options_.slab_size;
@@ -253,13 +250,6 @@ void Ledger::leave_on_disk(Slab& slab) {
 void Ledger::return_to_memory(Slab& slab, std::unique_ptr<MemorySlab> memory) {
   CHECK(!slab.memory);
   slab.memory = std::move(memory);
-  change_header(slab, [](SlabHeader& header) {
-    if (header.charter.empty()) {
-      header.state = SlabState::kOpen;
-    } else if (header.state == SlabState::kParked) {
-      header.state = SlabState::kSealed;
-    }
-  });
   slab.while_in_memory = std::make_shared<bool>();
   slab.kept = slab.spare = false;
   slab.ousted_for.reset();

@@ -11,11 +11,11 @@ enum class SlabState : uint8_t {
   kOpen,     // The only state in which it takes writes.
   kFilling,  // It is being copied from another donor. A restart releases it.
   kSealed,
-  kLeaving,  // A restart makes it kSealed.
-  kParked,
-  kBad,  // Condemned by its borrower, or found on disk after a reboot.
+  kBad,  // Condemned by its borrower.
 };
 
+// The clock of a slab that was found on disk without its header, as after a reboot.
+constexpr uint64_t kLostClock = UINT64_MAX;
 constexpr size_t kMaxCharterSize = 3584;
 constexpr size_t kMaxNotesSize = 256;
 
