@@ -39,6 +39,8 @@ class Call final : private Channel::Receiver {
 
   Channel& channel() { return channel_; }
   uint32_t version() const { return claim_.version(); }
+  // Whether the donor knows charters, and copies slabs to and from others of which this is true.
+  bool can_fetch() const { return version() >= 7 && suite_ == Suite::kStandard; }
   const std::string& secret() const { return secret_; }
   bool is_welcome() const { return welcome_; }
   // A donor knows the same token by another name in each.

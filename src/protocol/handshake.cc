@@ -40,6 +40,10 @@ Digest donor_key(const Digest& session) {
   return derive(session, "donor", {});
 }
 
+bool has_tags(Role role) {
+  return role == Role::kOwner || role == Role::kPeer;
+}
+
 bool is_spoken(uint32_t version) {
   return version >= kOldestProtocolVersion && version <= kProtocolVersion;
 }
@@ -115,7 +119,7 @@ Result<Answer> answer_challenge(const Challenge& challenge, const std::string& s
   const Digest root = connection_secret(secret, challenge, nonce);
   const Digest session = session_secret(root, *exchanged);
   return Answer{{nonce, sent, prove(root, sent), prove(session, sent)},
-                {borrower_key(session), donor_key(session), claim.role == Role::kOwner, suite}};
+                {borrower_key(session), donor_key(session), has_tags(claim.role), suite}};
 }
 
 Result<Admission> check_hello(const KeyPair& donor, const Challenge& challenge, const Hello& hello,
@@ -134,10 +138,9 @@ Result<Admission> check_hello(const KeyPair& donor, const Challenge& challenge, 
     if (!exchanged || !same_secret(hello.proof_of_token, prove(session, claim))) {
       return failure("it does not have the token that it claims");
     }
-    return Admission{
-        claim,
-        {donor_key(session), borrower_key(session), claim.role == Role::kOwner, donor.suite},
-        secret};
+    return Admission{claim,
+                     {donor_key(session), borrower_key(session), has_tags(claim.role), donor.suite},
+                     secret};
   }
   return failure("it does not know the cluster secret");
 }

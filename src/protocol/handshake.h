@@ -18,7 +18,7 @@ namespace spillway {
 
 // Raise it with any change to what is sent, here or in messages.h, and go on speaking the one
 // before: hosts are upgraded one at a time. A connection has the newest that both ends speak.
-constexpr uint32_t kProtocolVersion = 6;
+constexpr uint32_t kProtocolVersion = 7;
 constexpr uint32_t kOldestProtocolVersion = 5;
 
 using Nonce = std::array<std::byte, 16>;
@@ -37,6 +37,7 @@ enum class Role : uint16_t {
   kOwner = 1,  // Holds the lease. A volume has at most one such session with a donor.
   kReader,     // May only read.
   kWitness,    // Its farewell reports that the owner has died, which the owner may refute.
+  kPeer,       // Another donor. Its token is the key in its own challenges.
 };
 
 // That of a release message. It fences whatever the dead volume still had on the wire.

@@ -39,6 +39,16 @@ enum class Kind : uint8_t {
   // From a witness, and not about its own token. Each reply has VolumeReports.
   kListVolumes,   // Has a Name::of_volume(). Lists the volumes of that host.
   kRelayRelease,  // Has a SignedRelease. Lists what it has released. kNoRoom means: ask again.
+  // From version 7 on; see peer_messages.h. From an owner:
+  kCharter,  // Has a Charter, which replaces the slab's last.
+  kFetch,    // Or from a peer. Has a FetchOrder and a Charter. The reply comes late, with Doubts.
+  kMark,     // Has a Mark.
+  // From a peer:
+  kBeginCopy,  // Has a PeerClaim. The reply has a CopyState, as have the next two's.
+  kPull,       // Has a PieceRequest. The reply's payload is its bytes.
+  kVouch,      // Has a PieceRequest.
+  kAsk,        // Has a Question. kOk means that the host will keep its copy.
+  kWhose,      // Has a WhoseQuestion. The reply has a WhoseAnswer.
 
   // From the donor.
   kWelcome = 64,  // The first frame. Has a Welcome, a HostProof and a SlabReport for each slab.
@@ -58,7 +68,7 @@ enum class Outcome : uint8_t {
 };
 
 // What has become of a slab on its donor.
-enum class Standing : uint32_t {
+enum class Standing : uint16_t {
   kLent,
   kLeaving,   // Move its pages away, in your own time.
   kRecalled,  // Release it or say that it holds pages. It may go at any moment.
@@ -126,7 +136,13 @@ struct Welcome {
 struct SlabReport {
   SlabId slab;
   Standing standing;
+  uint16_t traits = 0;  // From version 7 on.
 };
+
+constexpr uint16_t kTraitSealed = 1;     // It takes no write ever again.
+constexpr uint16_t kTraitFilling = 2;    // It is being fetched, and is no copy yet.
+constexpr uint16_t kTraitDoubtful = 4;   // It was fetched, and has Doubts.
+constexpr uint16_t kTraitChartered = 8;  // It has a charter.
 
 struct VolumeReport {
   VolumeId volume;
@@ -149,7 +165,7 @@ struct LeaseTerms {
   uint64_t max_lent = UINT64_MAX;  // So that a choice made on a stale Load can be made again.
 };
 
-constexpr size_t kMaxRequestBodySize = kMaxExtents * sizeof(Extent);
+constexpr size_t kMaxRequestBodySize = 2048;
 constexpr size_t kMaxWelcomeSize =
     sizeof(Welcome) + sizeof(HostProof) + kMaxSlabsPerTenant * sizeof(SlabReport);
 
@@ -172,6 +188,14 @@ bool decode_list(Bytes bytes, std::vector<T>& list) {
   list.resize(bytes.size() / sizeof(T));
   std::ranges::copy(bytes, std::as_writable_bytes(std::span(list)).begin());
   return true;
+}
+
+inline std::vector<std::byte> concatenate(std::initializer_list<Bytes> parts) {
+  std::vector<std::byte> whole;
+  for (const Bytes part : parts) {
+    whole.insert(whole.end(), part.begin(), part.end());
+  }
+  return whole;
 }
 
 // Adds a run to the list, as part of the last extent if it follows on from it.

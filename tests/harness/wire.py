@@ -116,7 +116,7 @@ class Caller(Line):
         super().__init__(socket.create_connection(address_of(host.status()["listen"]), timeout=30,
                                                   source_address=(source, 0)))
         challenge, nonce = self.take(60), os.urandom(16)
-        assert challenge[:12] == b"spillway\5\0\0\0" and challenge[22:28] == b"upto\6\0"
+        assert challenge[:12] == b"spillway\5\0\0\0" and challenge[22:28] == b"upto\7\0"
         root = derive(secret, "connection", challenge, nonce)
         self.key = key = key or X25519PrivateKey.generate()
         session = session_secret(root, key, challenge[28:])

@@ -134,6 +134,6 @@ def test_a_donor_serves_a_borrower_of_either_version(cleanup, cluster, secret, v
 
 
 def test_a_version_that_was_not_offered_is_refused(cluster, secret):
-    for version in 4, 7:
+    for version in 4, 8:
         with pytest.raises(ConnectionError):
             wire.Caller(cluster[1], secret, "127.0.0.2", version=version)

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/channel.h"
+#include "protocol/peer_messages.h"
 #include "protocol/volume_key.h"
 #include "support/checked_volume.h"
 #include "support/puppet.h"
@@ -218,6 +219,14 @@ uint64_t fingerprint_of_the_format(uint32_t version) {
     shapes.insert(shapes.end(), {number(Kind::kUnpark), number(Kind::kRelayRelease),
                                  sizeof(SignedRelease), sizeof(HostProof)});
   }
+  if (version == 6) {
+    challenge.nonce[sizeof(Nonce) - 2] = std::byte{6};
+  } else if (version > 6) {
+    shapes.insert(shapes.end(),
+                  {number(Kind::kWhose), sizeof(Charter::Terms), sizeof(CharterHost),
+                   sizeof(FetchOrder), sizeof(Doubts), sizeof(PieceRequest), sizeof(CopyState),
+                   sizeof(Question), sizeof(WhoseQuestion), sizeof(WhoseAnswer)});
+  }
   Claim claim{};
   claim.set_version(choose_version(challenge));
   const Answer answer = *answer_challenge(challenge, "secret", claim, random);
@@ -231,8 +240,9 @@ uint64_t fingerprint_of_the_format(uint32_t version) {
 
 TEST(Mismatch, TheFormatChangesOnlyWithTheVersion) {
   EXPECT_EQ(fingerprint_of_the_format(5), 9473532612425049358UL);
+  EXPECT_EQ(fingerprint_of_the_format(6), 8541176652680359281UL);
   EXPECT_EQ(std::pair(kProtocolVersion, fingerprint_of_the_format(kProtocolVersion)),
-            std::pair(6U, 8541176652680359281UL))
+            std::pair(7U, 14916563275726383398UL))
       << "raise kProtocolVersion, bring docs/wire-format.md up to date, and then change this line";
 }
 
