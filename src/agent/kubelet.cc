@@ -12,6 +12,8 @@ namespace {
 
 // A kubelet makes it whatever its --root-dir, for the sockets of device plugins.
 constexpr const char* kKubeletFolder = "/var/lib/kubelet";
+// At boot the agent starts first, and judges by how the kubelet was last started.
+constexpr const char* kLastKubelet = "/var/lib/spillway/kubelet-command";
 
 // Any user or container can give a process that name.
 bool is_kubelet(pid_t process) {
@@ -27,8 +29,8 @@ struct KubeletFlags {
   Path drop_ins;
 };
 
-KubeletFlags flags_of_kubelet(pid_t kubelet) {
-  const std::string command = read_file(proc_path(kubelet, "cmdline")).value_or("");
+// Paths are those of the process `kubelet`.
+KubeletFlags flags_of_kubelet(const std::string& command, pid_t kubelet) {
   const std::vector<std::string_view> words = split(command, '\0');
   KubeletFlags flags;
   for (size_t i = 0; i < words.size(); ++i) {
@@ -78,8 +80,7 @@ Result<bool> read_fail_swap_on(const Path& file, bool so_far) {
   }
 }
 
-Result<bool> kubelet_fails_with_swap(pid_t kubelet) {
-  const KubeletFlags flags = flags_of_kubelet(kubelet);
+Result<bool> kubelet_fails_with_swap(const KubeletFlags& flags) {
   if (flags.fails_with_swap) {
     return *flags.fails_with_swap;
   }
@@ -98,13 +99,21 @@ Status check_kubelet_allows_swap() {
   }
   const std::vector<pid_t> processes = all_processes();
   const auto kubelet = std::ranges::find_if(processes, is_kubelet);
+  const std::string last_command = read_file(kLastKubelet).value_or("");
   if (kubelet == processes.end()) {
+    if (!kubelet_fails_with_swap(flags_of_kubelet(last_command, ::getpid())).value_or(true)) {
+      return {};
+    }
     return Error{ESRCH, fmt::format("this host has {}, but no kubelet runs to show that its "
                                     "`failSwapOn` is false; start it, or set "
                                     "`kubelet_allows_swap = true` in the agent's settings",
                                     kKubeletFolder)};
   }
-  const Result<bool> fails = kubelet_fails_with_swap(*kubelet);
+  const std::string command = read_file(proc_path(*kubelet, "cmdline")).value_or("");
+  if (!command.empty() && command != last_command) {
+    (void)replace_file(kLastKubelet, command);  // Only a packaged agent has that folder.
+  }
+  const Result<bool> fails = kubelet_fails_with_swap(flags_of_kubelet(command, *kubelet));
   if (!fails) {
     return fails.error().within("cannot tell whether the kubelet's `failSwapOn` is false");
   }

@@ -13,6 +13,7 @@ constexpr size_t kMaxNamed = 5;
 struct DrainOptions {
   Path agent;
   uint32_t timeout_seconds = 0;
+  uint32_t idle_seconds = 0;
 };
 
 uint64_t held_bytes(const HostStatus& status) {
@@ -33,12 +34,20 @@ void explain_stall(const std::vector<TenantStats>& tenants) {
 Result<int> drain(const DrainOptions& options) {
   const std::chrono::seconds timeout(options.timeout_seconds);
   const Instant start = monotonic_now();
+  const std::chrono::seconds idle(options.idle_seconds);
+  Instant last_progress = start;
+  uint64_t least_held = UINT64_MAX;
   Instant next_report = start;
   uint64_t last_reported = UINT64_MAX;
   TRY_ASSIGN(HostStatus status, ask_agent<HostStatus>(options.agent, DrainRequest{}));
   while (status.draining && held_bytes(status) != 0) {
     const Instant now = monotonic_now();
-    const bool is_late = timeout != 0s && now >= start + timeout;
+    if (held_bytes(status) < least_held) {
+      least_held = held_bytes(status);
+      last_progress = now;
+    }
+    const bool is_late =
+        (timeout != 0s && now >= start + timeout) || (idle != 0s && now >= last_progress + idle);
     if (now >= next_report || is_late) {
       next_report = now + kProgressInterval;
       fmt::print(stderr, "{} left, held for {}.\n", format_size(held_bytes(status)),
@@ -49,7 +58,7 @@ Result<int> drain(const DrainOptions& options) {
     }
     if (is_late) {
       return failure("not empty after {} s. The drain goes on, unless `spillway lend` ends it",
-                     timeout.count());
+                     (now - start) / 1s);
     }
     std::this_thread::sleep_for(kStatusPollInterval);
     TRY_ASSIGN(status, ask_agent<HostStatus>(options.agent, StatusRequest{}));
@@ -74,6 +83,8 @@ void add_drain_command(Command program) {
   Command command = program.subcommand("drain", "Have all pages moved off this host, and wait");
   command.number("--timeout", options->timeout_seconds,
                  "Fail if it is not empty after this many seconds (default: wait for ever)");
+  command.number("--idle", options->idle_seconds,
+                 "Fail once nothing has left for this many seconds (default: wait for ever)");
   command.agent_socket(options->agent);
   command.on_run([options] { return drain(*options); });
 }

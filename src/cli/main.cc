@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
     add_run_command(program);
     add_attach_command(program);
     add_hook_command(program);
+    add_nri_command(program);
     add_device_command(program);
     add_swap_command(program);
     add_status_command(program);

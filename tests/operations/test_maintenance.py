@@ -82,8 +82,9 @@ def test_a_drain_waits_rather_than_give_up_a_copy(start_cluster, start_device, c
     device = start_device(cluster[0], 4 * MIB, str(copies))
     data = device.fill()
     cluster[1].command("drain")  # The local disk takes over its copy, but can't hold two.
-    refusal = cluster[2].command("drain", "--timeout=1", check=False)
-    assert refusal.returncode == 1 and "lend more on other hosts" in refusal.stderr
+    for option in ("--timeout=1", "--idle=1"):
+        refusal = cluster[2].command("drain", option, check=False)
+        assert refusal.returncode == 1 and "lend more on other hosts" in refusal.stderr
     assert cluster[2].lent_bytes() >= device.size
 
     with start_drain(cluster[2]) as drain:
