@@ -122,6 +122,7 @@ Status Agent::start_lending() {
                              .slab_folder = slab_folder_of(config_)};
   TRY_ASSIGN(system_, SystemEnvironment::create(loop_, system, SystemEnvironment::Lends::kYes));
   config_.donor.host_secret = load_host_secret(system.disk_directory);
+  config_.donor.repair_rate = config_.terms.repair_rate;
   config_.donor.is_own_volume = [this](VolumeId id) { return roster_ && roster_->lists(id); };
   TRY_ASSIGN(donor_, Donor::start(system_->environment(), config_.donor));
   offer_.emplace(loop_, *donor_, local_loans_, config_.governor, config_.watched_cgroup);

@@ -10,6 +10,7 @@
 #include "donor/ledger.h"
 #include "donor/reclaimer.h"
 #include "donor/session.h"
+#include "donor/whose.h"
 #include "donor/write_to_memory.h"
 
 namespace spillway {
@@ -42,6 +43,7 @@ class LeasingDonor final : public Donor, private Session::Host {
         ledger_(env, std::move(options), [this] { writes_->wake(); }),
         writes_(
             std::make_unique<WriteToMemory>(ledger_, [this] { reclaimer_.review_standings(); })),
+        peers_(ledger_, *writes_, key_),
         reclaimer_(ledger_),
         fair_share_(ledger_),
         tick_timer_(clock_.new_timer([this] { tick(); })),
@@ -68,16 +70,20 @@ class LeasingDonor final : public Donor, private Session::Host {
   void set_secrets(ClusterSecrets secrets) override {
     std::erase_if(sessions_, [&](const auto& entry) {
       const Session& session = *entry.second;
-      return session.tenant() != nullptr && std::ranges::count(secrets, session.secret()) == 0;
+      return session.is_admitted() && std::ranges::count(secrets, session.secret()) == 0;
     });
     ledger_.options().secrets = std::move(secrets);
   }
 
   void reclaim(uint64_t bytes, std::function<void(const ReclaimReport&)> done) override {
     reclaimer_.reclaim(bytes, std::move(done));
+    peers_.fetcher.fail_all();
   }
 
-  void drain() override { reclaimer_.drain(); }
+  void drain() override {
+    peers_.fetcher.fail_all();
+    reclaimer_.drain();
+  }
 
   void prepare_to_stop() override {
     stopping_ = true;
@@ -173,6 +179,8 @@ class LeasingDonor final : public Donor, private Session::Host {
     return *approved_key_;
   }
 
+  Peers& peers() override { return peers_; }
+
   const HostProof& host_proof() const override { return host_proof_; }
 
   bool has_time_for_keys() const override { return handshake_time_ < kHandshakeSlice; }
@@ -204,6 +212,9 @@ class LeasingDonor final : public Donor, private Session::Host {
     if (superseded != nullptr) {
       close(static_cast<Session*>(superseded)->id());
     }
+    if (session.tenant() == nullptr) {
+      return;
+    }
     Tenant& tenant = *session.tenant();
     if (tenant.owner == &session && std::exchange(tenant.expired, false)) {
       spdlog::info("{} is back", tenant.name);
@@ -233,6 +244,10 @@ class LeasingDonor final : public Donor, private Session::Host {
         close(session);
       }
     }
+    std::erase_if(sessions_, [](const auto& entry) {
+      PeerSession* const peer = entry.second->peer_session();
+      return peer != nullptr && peer->age(kTick);
+    });
     for (auto& [token, tenant] : ledger_.tenants()) {
       age_lease(tenant);
     }
@@ -280,6 +295,7 @@ class LeasingDonor final : public Donor, private Session::Host {
           tenant.name, held);
       ++ledger_.stats().leases_expired;
     }
+    ask_whose(ledger_, peers_.links, tenant);
     parking_timer_->set_soon();
   }
 
@@ -311,6 +327,7 @@ class LeasingDonor final : public Donor, private Session::Host {
   std::optional<KeyPair> approved_key_;
   Ledger ledger_;
   std::unique_ptr<WritePolicy> writes_;
+  Peers peers_;
   Reclaimer reclaimer_;
   FairShare fair_share_;
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;

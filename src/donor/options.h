@@ -7,7 +7,7 @@
 #include "base/size.h"
 #include "env/address.h"
 #include "protocol/cluster.h"
-#include "protocol/messages.h"
+#include "protocol/peer_messages.h"
 
 namespace spillway {
 
@@ -63,6 +63,11 @@ struct DonorOptions {
   // How much parking to have under way at once, if that is more than a few slabs.
   uint64_t parking_window = 64 * kMiB;
 
+  // Bytes a second that it sends to other donors for stripes that still have two copies.
+  uint64_t repair_rate = 1 * kGiB;
+
+  // What this host's agent knows of a volume that names it in its charters. Any donor may ask.
+  std::function<WhoseAnswer(const WhoseQuestion&)> answer_whose;
   // Whether a volume lives on this host, by whatever name its donors know that.
   std::function<bool(VolumeId)> is_own_volume;
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "donor/ledger.h"
+#include "donor/peer_session.h"
 #include "donor/write_policy.h"
 #include "protocol/channel.h"
 
@@ -13,17 +14,15 @@ namespace spillway {
 // A donor's end of one connection: it admits the borrower, and serves its requests in order.
 class Session final : public Owner, private Channel::Receiver, private WritePolicy::Writer {
  public:
-  class Host {
+  class Host : public KeyTime {
    public:
+    virtual Peers& peers() = 0;
     virtual const KeyPair& key(Suite suite) = 0;
     // For the key of the standard suite.
     virtual const HostProof& host_proof() const = 0;
     // Whether it may do its key exchange now. If not, the host calls admit_late() in its turn.
     virtual bool may_admit(Session& session) = 0;
-    // Whether such work is due no pause yet. Checking a signature counts as a handshake.
-    virtual bool has_time_for_keys() const = 0;
-    virtual void note_handshake(Duration time_taken) = 0;
-    // The session is now its tenant's; an owner's predecessor must be destroyed.
+    // The session is now its tenant's, or a peer's; an owner's predecessor must be destroyed.
     virtual void on_admitted(Session& session, Owner* superseded) = 0;
     // Must destroy the session.
     virtual void on_ended(Session& session, const std::optional<Error>& violation) = 0;
@@ -38,8 +37,11 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
 
   uint64_t id() const { return id_; }
   Address peer() const { return channel_.peer(); }
-  // None until the borrower has proved itself.
+  bool is_admitted() const { return tenant_ != nullptr || peer_session_; }
+  // None until a borrower has proved itself.
   Tenant* tenant() const { return tenant_; }
+  // None until another donor has.
+  PeerSession* peer_session() const { return peer_session_.get(); }
 
   // The cluster secret with which it did so.
   const std::string& secret() const { return secret_; }
@@ -67,9 +69,13 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
 
   bool is_owner() const { return tenant_ != nullptr && tenant_->owner == this; }
   Status admit(const Hello& hello);
+  Status admit_borrower(const Claim& claim, Owner*& superseded);
+  Status admit_peer(const Claim& claim);
   void welcome();
+  SlabReport with_traits(SlabReport report) const;
   Status serve(const Header& request, Bytes body);
   Status serve_owner(const Header& request, Bytes body);
+  Status serve_custody(const Header& request, Bytes body);
   Status serve_witness(const Header& request, Bytes body);
   void hear_witness(const Header& request);
   Status take_release(const Header& request, Bytes body);
@@ -118,6 +124,7 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   std::shared_ptr<void> alive_ = std::make_shared<bool>();
   Channel channel_;
   std::unique_ptr<Timer> in_place_timer_;  // Set while a reply in place may be on its way.
+  std::unique_ptr<PeerSession> peer_session_;
 };
 
 }  // namespace spillway

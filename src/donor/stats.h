@@ -34,6 +34,10 @@ struct DonorStats {
   uint64_t read_bytes = 0;
   uint64_t written_bytes = 0;
   uint64_t saved_bytes = 0;
+  uint64_t copied_out_bytes = 0;  // To other donors.
+  uint64_t copied_in_bytes = 0;
+  uint64_t copies_made = 0;  // Slabs that have come whole from other donors.
+  uint64_t copies_failed = 0;
   uint64_t delayed_writes = 0;  // Held up by a disk that had fallen behind.
   uint64_t leases_granted = 0;
   uint64_t leases_refused = 0;

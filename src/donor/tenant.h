@@ -37,9 +37,10 @@ struct Tenant {
   std::map<SlabId, Slab> slabs;
   Owner* owner = nullptr;  // None while the volume is not connected.
   uint32_t epoch = 0;
-  size_t sessions = 0;
-  Duration silence{};  // How long since the owner last spoke, not counting the donor's own pauses.
+  size_t sessions = 0;  // And fetches. It is not forgotten while there are any.
+  Duration silence{};   // How long since the owner last spoke, not counting the donor's own pauses.
   bool expired = false;
+  Duration next_whose_at{};  // Of that silence.
   Rumour rumour = Rumour::kNone;
   uint32_t report_id = 0;          // Of the last witness.
   bool is_death_attested = false;  // That witness was its own host, after a reboot.
@@ -52,7 +53,7 @@ struct Tenant {
     key = names.key_part() != PublicKey{} ? names.key_part() : key;
   }
   void hear_owner() {
-    silence = {};
+    silence = next_whose_at = {};
     is_death_attested = false;
     rumour = rumour == Rumour::kNone ? rumour : Rumour::kRefuted;
   }

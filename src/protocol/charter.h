@@ -16,7 +16,9 @@ enum class StripeId : uint64_t {};
 // A place in a charter's list of hosts.
 using HostIndex = uint8_t;
 constexpr HostIndex kNoHost = UINT8_MAX;
-constexpr size_t kMaxCharterHosts = 32;
+// Bit i stands for the i-th of them.
+using HostMask = uint32_t;
+constexpr size_t kMaxCharterHosts = 8 * sizeof(HostMask);
 
 struct CharterHost {
   Token token;      // Its public half: see public_token_for().

@@ -87,6 +87,11 @@ struct Header {
   uint32_t payload_size = 0;  // On an owner's connection, the body ends with its tag.
 };
 
+inline Header reply_to(const Header& request, Outcome outcome) {
+  return {
+      .kind = Kind::kReply, .outcome = outcome, .request = request.request, .slab = request.slab};
+}
+
 constexpr uint16_t kFlagDemand = 1;      // A program is waiting for this read.
 constexpr uint16_t kFlagNeed = 2;        // This ping is from a volume that finds too little room.
 constexpr uint16_t kFlagRepair = 4;      // This write, ping or lease is for restoring protection.

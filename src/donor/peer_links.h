@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "donor/ledger.h"
+
+namespace spillway {
+
+// A donor's calls to other donors: at most one to each, made when it is first needed and shared by
+// all stripes. Callbacks come later, from the event loop, and may make new requests.
+class PeerLinks {
+ public:
+  // A peer that has owed an answer and said nothing for this long is taken to be out of reach.
+  static constexpr Duration kPatience = 3s;
+  // An idle link is pinged this often.
+  static constexpr Duration kHeartbeat = 20s;
+
+  // It may reach the peer twice.
+  struct Request {
+    Header header;
+    std::vector<std::byte> body;
+    // Called once. The outcome is kUnanswered if the peer is out of reach or too old.
+    std::function<void(Outcome, Bytes body)> done;
+    size_t payload_size = 0;  // Of the reply.
+    // Where that belongs, or nothing to discard it.
+    std::function<MutableBytes()> payload_space;
+  };
+
+  // `key` is the one in this donor's challenges.
+  PeerLinks(const Ledger& ledger, const KeyPair& key);
+  ~PeerLinks();
+
+  void send(const Address& peer, Request request);
+  // Keeps the link up for a while longer, so that a request will wait for no handshake.
+  void keep(const Address& peer);
+
+  // Whether the donor that answers at this address has proved that key.
+  bool has_key(const Address& peer, const Digest& key) const;
+  // Calls `done` once has_key() is up to date. It waits for nothing that the peer has to look up.
+  void learn_key(const Address& peer, std::function<void()> done);
+
+  size_t size() const { return links_.size(); }
+
+ private:
+  class Link;
+
+  Link& link_to(const Address& peer);
+
+  const Ledger& ledger_;
+  const KeyPair& key_;
+  std::map<Address, std::unique_ptr<Link>> links_;
+  Instant logged_at_ = Instant::min();
+};
+
+}  // namespace spillway

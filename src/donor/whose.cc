@@ -1,0 +1,55 @@
+#include "donor/whose.h"
+
+#include <spdlog/spdlog.h>
+
+#include "donor/custody.h"
+#include "donor/forgetting.h"
+
+namespace spillway {
+namespace {
+
+// For as long as a reboot may take, it asks often enough that the slabs are free soon after.
+constexpr Duration kTimeForAReboot = 1h;
+constexpr Duration kShortestWhoseGap = 2s;
+constexpr Duration kLongestEarlyWhoseGap = 20s;
+constexpr Duration kLateWhoseGap = 5min;
+
+Duration gap_after(Duration silence) {
+  return silence < kTimeForAReboot
+             ? std::clamp(silence / 8, kShortestWhoseGap, kLongestEarlyWhoseGap)
+             : kLateWhoseGap;
+}
+
+void hear_whose(Ledger& ledger, const PublicKey& volume, Bytes body) {
+  const std::optional<WhoseAnswer> answer = decode<WhoseAnswer>(body);
+  if (answer && answer->verdict == WhoseAnswer::Verdict::kReleased &&
+      answer->release.volume == volume && !obey_release(ledger, answer->release)) {
+    spdlog::warn("an agent has answered with a release whose signature is wrong; ignoring it");
+  }
+}
+
+}  // namespace
+
+void ask_whose(Ledger& ledger, PeerLinks& links, Tenant& tenant) {
+  if (tenant.silence < tenant.next_whose_at) {
+    return;
+  }
+  tenant.next_whose_at = tenant.silence + gap_after(tenant.silence);
+  for (const auto& [id, slab] : tenant.slabs) {
+    const std::optional<Charter> charter = charter_of(slab);
+    if (!charter || charter->terms.agent.port == 0) {
+      continue;
+    }
+    const HostIndex own = charter->find(tenant.token, id);
+    const WhoseQuestion question{tenant.key, tenant.volume_id,
+                                 own == kNoHost ? Address() : charter->hosts[own].address};
+    return links.send(charter->terms.agent,
+                      {{.kind = Kind::kWhose},
+                       concatenate({bytes_of(question)}),
+                       [&ledger, volume = tenant.key](Outcome /*outcome*/, Bytes body) {
+                         hear_whose(ledger, volume, body);
+                       }});
+  }
+}
+
+}  // namespace spillway
