@@ -71,6 +71,8 @@ class SimulatedDisk::Slab final : public DiskSlab {
     return spare_ > 0;
   }
 
+  bool is_gathering() const override { return spare_ > 0; }
+
   void abandon_saves() override { saves_wanted_ = std::make_shared<bool>(); }
 
  private:
@@ -167,24 +169,69 @@ uint64_t SimulatedDisk::used() const {
 
 class SimulatedMemory::Slab final : public MemorySlab {
  public:
-  Slab(SimulatedMemory& memory, uint64_t size)
-      : memory_(memory), contents_(memory.slabs_.emplace(memory.slabs_.end(), size)) {
-    memory_.used_ += size;
-  }
+  Slab(SimulatedMemory& memory, Contents contents) : memory_(memory), contents_(contents) {}
   ~Slab() override {
-    memory_.used_ -= contents_->size();
-    memory_.slabs_.erase(contents_);
+    if (std::ranges::count(memory_.records_, std::optional(contents_), &Entry::slab) == 0) {
+      memory_.free(contents_);
+    }
   }
 
   MutableBytes bytes() override { return *contents_; }
+  Contents contents() const { return contents_; }
 
  private:
   SimulatedMemory& memory_;
-  std::list<std::vector<std::byte>>::iterator contents_;
+  Contents contents_;
+};
+
+class SimulatedMemory::Record final : public MemoryRecord {
+ public:
+  Record(SimulatedMemory& memory, std::list<Entry>::iterator entry)
+      : memory_(memory), entry_(entry) {}
+
+  void write(Bytes contents, MemorySlab* slab) override {
+    CHECK(contents.size() <= kMaxSize);
+    *entry_ = {{contents.begin(), contents.end()}};
+    if (slab != nullptr) {
+      entry_->slab = static_cast<Slab*>(slab)->contents();
+    }
+  }
+
+  void erase() override { memory_.records_.erase(entry_); }
+
+ private:
+  SimulatedMemory& memory_;
+  std::list<Entry>::iterator entry_;
 };
 
 Result<std::unique_ptr<MemorySlab>> SimulatedMemory::allocate(uint64_t size) {
-  return std::make_unique<Slab>(*this, size);
+  used_ += size;
+  return std::make_unique<Slab>(*this, slabs_.emplace(slabs_.end(), size));
+}
+
+void SimulatedMemory::free(Contents slab) {
+  used_ -= slab->size();
+  slabs_.erase(slab);
+}
+
+Result<std::unique_ptr<MemoryRecord>> SimulatedMemory::allocate_record() {
+  return std::make_unique<Record>(*this, records_.emplace(records_.end()));
+}
+
+Result<std::vector<KeptRecord>> SimulatedMemory::take_kept() {
+  std::vector<KeptRecord> kept;
+  for (auto entry = records_.begin(); entry != records_.end(); ++entry) {
+    kept.push_back({entry->bytes,
+                    entry->slab ? std::make_unique<Slab>(*this, *entry->slab) : nullptr,
+                    std::make_unique<Record>(*this, entry)});
+  }
+  return kept;
+}
+
+void SimulatedMemory::reboot() {
+  records_.clear();
+  slabs_.clear();
+  used_ = 0;
 }
 
 void SimulatedMemory::after_returns(std::function<void()> done) {

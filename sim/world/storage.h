@@ -66,18 +66,36 @@ class SimulatedMemory final : public Memory {
   explicit SimulatedMemory(Machine& machine) : machine_(machine) {}
 
   Result<std::unique_ptr<MemorySlab>> allocate(uint64_t size) override;
+  bool is_lasting() const override { return outlasts_process; }
+  Result<std::unique_ptr<MemoryRecord>> allocate_record() override;
+  Result<std::vector<KeptRecord>> take_kept() override;
   void after_returns(std::function<void()> done) override;
+
+  // Loses what outlasted the last process. No donor may be running.
+  void reboot();
 
   uint64_t used() const { return used_; }
   // Oldest first. A test may look at what a donor holds, or spoil it.
   std::list<std::vector<std::byte>>& slabs() { return slabs_; }
 
+  bool outlasts_process = false;  // Set it before a donor starts.
+
  private:
   class Slab;
+  class Record;
+  using Contents = std::list<std::vector<std::byte>>::iterator;
+
+  struct Entry {
+    std::vector<std::byte> bytes;
+    std::optional<Contents> slab;
+  };
+
+  void free(Contents slab);
 
   Machine& machine_;
   uint64_t used_ = 0;
   std::list<std::vector<std::byte>> slabs_;
+  std::list<Entry> records_;
 };
 
 }  // namespace spillway::sim

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "agent/host_secret.h"
+#include "agent/lasting_memory.h"
 #include "agent/metrics.h"
 #include "base/text.h"
 #include "control/figures.h"
@@ -119,7 +120,8 @@ Status Agent::start_lending() {
   const SystemOptions system{.disk_directory = config_.terms.system.disk_directory,
                              .disk_limit = config_.park_limit,
                              .site = config_.donor.site,
-                             .slab_folder = slab_folder_of(config_)};
+                             .slab_folder = slab_folder_of(config_),
+                             .memory_folder = memory_folder_of(config_)};
   TRY_ASSIGN(system_, SystemEnvironment::create(loop_, system, SystemEnvironment::Lends::kYes));
   config_.donor.host_secret = load_host_secret(system.disk_directory);
   config_.donor.repair_rate = config_.terms.repair_rate;
@@ -234,7 +236,13 @@ Status Agent::reload() {
   return {};
 }
 
-void Agent::prepare_to_stop() {
+bool Agent::can_hand_over() const {
+  const Result<AgentConfig> next = load_config(config_.file);
+  return system_->environment().memory.is_lasting() && next && can_take_over_slabs(config_, *next);
+}
+
+void Agent::prepare_to_stop(Stop kind) {
+  hands_over_ = kind == Stop::kForRestart && can_hand_over();
   if (!swap_containers_->list().empty()) {
     is_calling_loans_ = true;
     local_loans_.reclaim(UINT64_MAX, [this](const Result<uint64_t>& freed) {
@@ -244,7 +252,7 @@ void Agent::prepare_to_stop() {
       }
     });
   }
-  if (unsaved_bytes() == 0) {
+  if (hands_over_ || unsaved_bytes() == 0) {
     return;
   }
   spdlog::warn(
@@ -255,8 +263,13 @@ void Agent::prepare_to_stop() {
   donor_->prepare_to_stop();
 }
 
-void Agent::announce_stop() const {
+void Agent::finish_stopping() {
   const DonorStats held = donor_->stats();
+  if (hands_over_) {
+    spdlog::info("leaving {} in memory for the next agent", format_size(held.lent_bytes));
+    return;
+  }
+  donor_->leave_no_memory();
   if (held.volumes == 0) {
     spdlog::info("stopping, with nothing lent");
     return;

@@ -31,13 +31,16 @@ class Agent {
   // has an error, which is also logged, nothing changes.
   Status reload();
 
+  // A restart leaves the slabs in memory, if the next agent will be able to take them over.
+  enum class Stop : uint8_t { kForGood, kForRestart };
+
   // Starts to save, or have moved, the pages that are in this host's memory alone, and to call
   // the local loans that only the adviser can take back.
-  void prepare_to_stop();
-  bool may_stop() const { return unsaved_bytes() == 0 && !is_calling_loans_; }
+  void prepare_to_stop(Stop kind);
+  bool may_stop() const { return (hands_over_ || unsaved_bytes() == 0) && !is_calling_loans_; }
   uint64_t unsaved_bytes() const { return donor_->stats().unsaved_bytes; }
-  // Logs what stopping now will cost.
-  void announce_stop() const;
+  // Logs what stopping now will cost. Only the destructor may follow.
+  void finish_stopping();
 
  private:
   // Where the rack in use comes from. In the last two cases nothing is lent.
@@ -46,6 +49,7 @@ class Agent {
   Agent(EventLoop& loop, AgentConfig config)
       : loop_(loop), config_(std::move(config)), local_loans_(loop, config_.local_loans) {}
 
+  bool can_hand_over() const;
   Status find_rack();
   void hear_rack(const std::string& rack);
   Status start_lending();
@@ -70,6 +74,7 @@ class Agent {
   bool is_starting_ = false;
   LocalLoans local_loans_;
   bool is_calling_loans_ = false;
+  bool hands_over_ = false;
   Fd pid_file_;
   std::unique_ptr<SystemEnvironment> system_;
   std::unique_ptr<Donor> donor_;

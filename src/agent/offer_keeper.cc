@@ -20,6 +20,10 @@ OfferKeeper::OfferKeeper(Clock& clock, Donor& donor, LocalLoans& loans,
       cgroup_(std::move(cgroup)),
       allowed_(donor.stats().offer_bytes),
       check_(clock.new_timer([this] { check_memory(); })) {
+  if (ceiling_ < allowed_) {
+    spdlog::warn("lending at most {}, to stay within the memory limit of this agent's cgroup",
+                 format_size(ceiling_));
+  }
   check_memory();
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "agent/governor.h"
+#include "agent/lasting_memory.h"
 #include "agent/local_loans.h"
 #include "donor/donor.h"
 #include "os/process_favour.h"
@@ -36,7 +37,9 @@ class OfferKeeper {
   void check_memory();
   void start_reclaim(uint64_t bytes, std::function<void(const ReclaimReport&)> done);
   void share_affordable(uint64_t bytes);
-  uint64_t due_offer() const { return suspended_ ? 0 : std::min(allowed_, affordable_); }
+  uint64_t due_offer() const {
+    return suspended_ ? 0 : std::min({allowed_, affordable_, ceiling_});
+  }
   void update_offer();
 
   Clock& clock_;
@@ -45,6 +48,7 @@ class OfferKeeper {
   Governor governor_;
   Path cgroup_;
   uint64_t allowed_;
+  uint64_t ceiling_ = lendable_within_own_cgroup();
   uint64_t affordable_ = UINT64_MAX;  // For the donor.
   unsigned reclaims_running_ = 0;
   std::optional<ProcessFavour> favour_;  // Meanwhile: a host that is short of memory is busy too.

@@ -61,8 +61,12 @@ Result<int> run_agent(const AgentOptions& options) {
       std::min<size_t>(config.donor.max_strangers, ::sysconf(_SC_OPEN_MAX) / 4);
   TRY_ASSIGN(const auto loop, EventLoop::create());
   int received = 0;
-  TRY_ASSIGN(const auto signals, SignalWatch::start(*loop, {SIGINT, SIGTERM, SIGHUP},
-                                                    [&](int signal) { received = signal; }));
+  Agent::Stop stop = Agent::Stop::kForGood;
+  TRY_ASSIGN(const auto signals,
+             SignalWatch::start(*loop, {SIGINT, SIGTERM, SIGHUP, SIGUSR2}, [&](int signal) {
+               received = signal;
+               stop = signal == SIGUSR2 ? Agent::Stop::kForRestart : stop;
+             }));
   TRY_ASSIGN(const auto agent, Agent::start(*loop, std::move(config)));
   while (received == 0 && agent->is_starting()) {
     loop->turn(Duration::max());
@@ -75,11 +79,11 @@ Result<int> run_agent(const AgentOptions& options) {
       received = 0;
     }
   }
-  agent->prepare_to_stop();
+  agent->prepare_to_stop(stop);
   while (!agent->may_stop()) {
     loop->turn(Duration::max());
   }
-  agent->announce_stop();
+  agent->finish_stopping();
   if (watcher) {
     watcher->notify_success();
   }

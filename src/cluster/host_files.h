@@ -31,6 +31,7 @@ struct HostFiles {
   Path socket() const { return directory / "agent.sock"; }
   Path pid() const { return directory / "agent.pid"; }
   Path log() const { return directory / "agent.log"; }
+  Path slab_memory() const { return directory / "slab-memory"; }
 
   Path serf_config() const { return directory / "serf.json"; }
   Path serf_pid() const { return directory / "serf.pid"; }

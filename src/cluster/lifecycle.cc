@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cluster/daemon.h"
+#include "cluster/memory_keeper.h"
 #include "cluster/orphans.h"
 #include "control/client.h"
 #include "control/lasting_volumes.h"
@@ -141,6 +142,9 @@ Status start_cluster(const ClusterPlan& plan) {
         plan.directory.string());
   }
   TRY_ASSIGN(const std::vector<HostFiles> hosts, write_cluster(plan));
+  stop_memory_keeper(plan.directory);
+  // Without the privilege for this, an agent's slabs end with it.
+  std::ignore = start_memory_keeper(plan.directory, hosts);
   Launch launch(hosts);
   Status status = plan.serf ? launch.start_serf_agents() : Status();
   if (status) {
@@ -148,6 +152,7 @@ Status start_cluster(const ClusterPlan& plan) {
   }
   if (!status) {
     launch.abandon();
+    stop_memory_keeper(plan.directory);
     remove_shared_tables(plan.directory);
   }
   return status;
@@ -166,6 +171,7 @@ Status stop_cluster(const Path& directory) {
   if (!stop_daemons(daemons())) {
     return failure("some agents in {} would not stop; are they yours?", directory.string());
   }
+  stop_memory_keeper(directory);
   remove_shared_tables(directory);
   TRY(turn_off_swap_of(directory, {}));  // A container may have started meanwhile.
   for (const HostFiles& host : hosts.value_or({})) {

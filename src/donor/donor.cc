@@ -54,6 +54,7 @@ class LeasingDonor final : public Donor, private Session::Host {
   Status listen() {
     const auto acceptor = [this](std::unique_ptr<Stream> stream) { accept(std::move(stream)); };
     TRY_ASSIGN(listener_, ledger_.env().network.listen(ledger_.options().listen, acceptor));
+    TRY(ledger_.claim_kept_memory());
     restore();
     return {};
   }
@@ -89,6 +90,8 @@ class LeasingDonor final : public Donor, private Session::Host {
     stopping_ = true;
     parking_timer_->set_soon();
   }
+
+  void leave_no_memory() override { ledger_.erase_records(); }
 
   std::vector<VolumeReport> forget(std::string_view host, VolumeId volume) override {
     return forget_volume(ledger_, Name::of_volume("", host, volume));

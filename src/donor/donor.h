@@ -11,9 +11,9 @@
 namespace spillway {
 
 // Lends a host's memory, in slabs, to the volumes that connect to it. It starts with what an
-// earlier donor has left on the disk, and destroying it is the same as a crash. Calls must not
-// overlap with one another or with the turns of its event loop. Callbacks come from that loop, and
-// must not destroy it.
+// earlier donor has left in memory and on the disk, and destroying it is the same as a crash. Calls
+// must not overlap with one another or with the turns of its event loop. Callbacks come from that
+// loop, and must not destroy it.
 class Donor {
  public:
   static Result<std::unique_ptr<Donor>> start(const Environment& env, DonorOptions options);
@@ -39,6 +39,8 @@ class Donor {
   // From now on it parks its slabs, even if it otherwise uses no disk.
   // Whenever stats() shows nothing unsaved, it can be destroyed at the cost of no page.
   virtual void prepare_to_stop() = 0;
+  // Has its destruction free the memory of the slabs, which otherwise waits for the next donor.
+  virtual void leave_no_memory() = 0;
 
   // For this host's operator, and never for a caller: deletes the slabs of one of a host's volumes,
   // if its lease has run out. Returns what it deleted.

@@ -14,14 +14,6 @@ constexpr Duration kDiskRetry = 200ms;
 constexpr Duration kNeedLifetime = 10s;
 constexpr Duration kLogInterval = 1min;
 
-// What the disk keeps with a slab; see docs/disk-format.md.
-struct SlabLabel {
-  Token token;
-  SlabId id;
-  Origin origin;
-  Name name;
-};
-
 }  // namespace
 
 Ledger::Ledger(const Environment& env, DonorOptions options,
@@ -29,40 +21,12 @@ Ledger::Ledger(const Environment& env, DonorOptions options,
     : env_(env),
       options_(std::move(options)),
       wake_write_policy_(std::move(wake_write_policy)),
-      saver_(env.clock, options_.slab_size, std::bind_front(&Ledger::on_save_ended, this)),
+      saver_(env.clock, options_.slab_size, std::bind_front(&Ledger::on_save_ended, this),
+             std::bind_front(&Ledger::write_record, this)),
       parked_reads_(env.clock) {}
 
 Tenant& Ledger::tenant(const Token& token) {
   return tenants_.try_emplace(token, Tenant{.token = token}).first->second;
-}
-
-void Ledger::restore() {
-  for (KeptSlab& kept : env_.disk.take_kept()) {
-    const std::optional<SlabLabel> label = decode<SlabLabel>(kept.label);
-    if (!label || tenant(label->token).find(label->id) != nullptr) {
-      kept.slab->erase();
-      continue;
-    }
-    Tenant& owner = tenant(label->token);
-    owner.name = label->name.printable();
-    owner.host = label->name.host_part().printable();  // It was escaped before.
-    owner.volume_id = label->name.id_part();
-    owner.learn_key(label->name);
-    owner.origin = label->origin;
-    owner.slabs.emplace(label->id, Slab{.tenant = owner,
-                                        .id = label->id,
-                                        .size = kept.size,
-                                        .disk = std::move(kept.slab),
-                                        .header = {.clock = kLostClock},
-                                        .standing = Standing::kTorn,
-                                        .written_end = static_cast<uint32_t>(kept.size)});
-    stats_.parked_bytes += kept.size;
-    largest_slab_size_ = std::max(largest_slab_size_, kept.size);
-  }
-  if (stats_.parked_bytes != 0) {
-    spdlog::info("the disk has kept {} of slabs, for their borrowers to check and move",
-                 format_size(stats_.parked_bytes));
-  }
 }
 
 void Ledger::set_reclaiming(bool reclaiming) {
@@ -118,18 +82,20 @@ Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms, bool f
     return Outcome::kNoRoom;
   }
   auto memory = env_.memory.allocate(options_.slab_size);
-  if (!memory) {
+  auto record = memory ? new_record() : memory.error();
+  if (!record) {
     spdlog::warn("cannot lend a slab: {}. Lower `lend`, or raise the agent's own limits",
-                 memory.error().message);
+                 record.error().message);
     if (disk) {
       disk->erase();
     }
     return Outcome::kNoRoom;
   }
-  CHECK(tenant.slabs
-            .emplace(id, Slab{tenant, id, options_.slab_size, *std::move(memory), std::move(disk),
-                              std::move(header)})
-            .second);
+  const auto [entry, is_new] =
+      tenant.slabs.emplace(id, Slab{tenant, id, options_.slab_size, *std::move(memory),
+                                    std::move(disk), *std::move(record), std::move(header)});
+  CHECK(is_new);
+  write_record(entry->second);
   stats_.lent_bytes += options_.slab_size;
   quotas_.note_lease(tenant.origin);
   return Outcome::kOk;
@@ -137,13 +103,30 @@ Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms, bool f
 
 void Ledger::change_header(Slab& slab, const std::function<void(SlabHeader&)>& change) {
   change(slab.header);
-  CHECK(slab.header.charter.size() <= kMaxCharterSize && slab.header.notes.size() <= kMaxNotesSize);
+  write_record(slab);
+}
+
+Result<std::unique_ptr<MemoryRecord>> Ledger::new_record() {
+  return env_.memory.is_lasting() ? env_.memory.allocate_record() : std::unique_ptr<MemoryRecord>();
+}
+
+void Ledger::write_record(Slab& slab) const {
+  if (!slab.record) {
+    return;
+  }
+  // Where gathered pages lie reaches the disk only some time after they have.
+  const bool disk_is_current = slab.disk && !slab.disk->is_gathering() && !slab.was_unsaved;
+  const SlabRecord record{.label = SlabLabel::of(slab.tenant, slab.id),
+                          .donor = options_.listen,
+                          .size = static_cast<uint32_t>(slab.size),
+                          .disk_is_current = disk_is_current,
+                          .is_torn = slab.standing == Standing::kTorn && !slab.memory,
+                          .header = slab.header};
+  slab.record->write(record.encode(), slab.memory.get());
 }
 
 std::unique_ptr<DiskSlab> Ledger::reserve_disk(const Tenant& tenant, SlabId id) {
-  const SlabLabel label{tenant.token, id, tenant.origin,
-                        Name::of_volume(tenant.name, tenant.host, tenant.volume_id, tenant.key)};
-  auto disk = env_.disk.allocate_lasting(options_.slab_size, bytes_of(label));
+  auto disk = env_.disk.allocate_lasting(options_.slab_size, bytes_of(SlabLabel::of(tenant, id)));
   if (disk) {
     return *std::move(disk);
   }
@@ -164,6 +147,9 @@ void Ledger::set_standing(Slab& slab, Standing standing) {
 }
 
 void Ledger::release(Slab& slab) {
+  if (slab.record) {
+    slab.record->erase();
+  }
   if (slab.disk) {
     slab.disk->erase();
   }
@@ -240,7 +226,9 @@ void Ledger::leave_on_disk(Slab& slab) {
   stop_parking(slab);
   saver_.forget(slab);
   wake_write_policy_();
-  slab.memory.reset();
+  const std::unique_ptr<MemorySlab> freed = std::move(slab.memory);
+  slab.was_unsaved = false;
+  write_record(slab);
   stats_.lent_bytes -= options_.slab_size;
   stats_.parked_bytes += options_.slab_size;
   bytes_ever_parked_ += options_.slab_size;
@@ -250,6 +238,7 @@ void Ledger::leave_on_disk(Slab& slab) {
 void Ledger::return_to_memory(Slab& slab, std::unique_ptr<MemorySlab> memory) {
   CHECK(!slab.memory);
   slab.memory = std::move(memory);
+  write_record(slab);
   slab.while_in_memory = std::make_shared<bool>();
   slab.kept = slab.spare = false;
   slab.ousted_for.reset();

@@ -11,6 +11,7 @@
 #include "donor/parked_reads.h"
 #include "donor/quotas.h"
 #include "donor/saver.h"
+#include "donor/slab_record.h"
 #include "donor/stats.h"
 #include "donor/tenant.h"
 #include "donor/unparker.h"
@@ -49,9 +50,13 @@ class Ledger {
   void set_disk_fit(bool fit) { disk_fit_ = fit; }
   bool is_leasing() const { return !reclaiming_ && disk_fit_; }
 
-  // Takes up the slabs that an earlier donor has left on the disk. Nobody knows whether they are
-  // current, so they are torn: a volume counts on them for nothing, and checks each page it reads.
+  // Finds the slabs that an earlier donor has left in memory. It fails, and changes nothing, if
+  // some have pages that are not on the disk, and these options would not let it lend them on.
+  Status claim_kept_memory();
+  // Takes those up, and the ones on the disk. Call it once the disk has loaded.
   void restore();
+  // From now on, destroying the ledger frees the slabs' memory.
+  void erase_records();
 
   // The memory that it may have now, in whole slabs. Its quotas may allow fewer new ones.
   uint64_t free_memory_for(const Tenant& tenant) const;
@@ -107,6 +112,12 @@ class Ledger {
 
  private:
   uint64_t quota_of(const Tenant& tenant) const;
+  void restore_torn(KeptSlab kept);
+  Slab& add_kept(const SlabLabel& label, uint64_t size, std::unique_ptr<MemorySlab> memory,
+                 std::unique_ptr<DiskSlab> disk);
+  // Null where memory does not last.
+  Result<std::unique_ptr<MemoryRecord>> new_record();
+  void write_record(Slab& slab) const;
   void continue_parking(Slab& slab);
   void leave_on_disk(Slab& slab);
   void on_save_ended(Slab& slab, const Status& saved);
@@ -124,6 +135,7 @@ class Ledger {
   ParkedReads parked_reads_;
   Unparker unparker_{*this, env_.clock};
   std::map<Token, Tenant> tenants_;
+  std::vector<std::pair<SlabRecord, KeptRecord>> kept_;  // Until restore().
   bool reclaiming_ = false;
   bool disk_fit_ = true;
 

@@ -10,13 +10,18 @@ constexpr uint64_t kBystanderDivisor = 4;
 
 }  // namespace
 
-Saver::Saver(Clock& clock, uint64_t slab_size, Ended ended)
+Saver::Saver(Clock& clock, uint64_t slab_size, Ended ended,
+             std::function<void(Slab&)> first_unsaved)
     : clock_(clock),
       grain_(slab_size % kPageSize == 0 ? kPageSize : 1),
       block_size_(round_up(slab_size, kBlocksPerSlab * grain_) / kBlocksPerSlab),
-      ended_(std::move(ended)) {}
+      ended_(std::move(ended)),
+      first_unsaved_(std::move(first_unsaved)) {}
 
 void Saver::note_write(Slab& slab, std::span<const Extent> extents) {
+  if (!std::exchange(slab.was_unsaved, true)) {
+    first_unsaved_(slab);
+  }
   if (slab.ever_saved && extents.front().offset < slab.written_end &&
       !std::exchange(slab.rewritten, true)) {
     follow_pages(slab);

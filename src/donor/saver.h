@@ -18,7 +18,8 @@ class Saver {
   // Called when a save has ended. After a failure its blocks are dirty again.
   using Ended = std::function<void(Slab&, const Status&)>;
 
-  Saver(Clock& clock, uint64_t slab_size, Ended ended);
+  // `first_unsaved` is called when Slab::was_unsaved has become true.
+  Saver(Clock& clock, uint64_t slab_size, Ended ended, std::function<void(Slab&)> first_unsaved);
 
   // Call it once the bytes are there, and before they are acknowledged.
   void note_write(Slab& slab, std::span<const Extent> extents);
@@ -49,6 +50,7 @@ class Saver {
   uint64_t grain_;  // What the disk can address.
   uint64_t block_size_;
   Ended ended_;
+  std::function<void(Slab&)> first_unsaved_;
 
   std::list<Slab*> queue_;
   uint64_t unsaved_bytes_ = 0;

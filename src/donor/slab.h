@@ -21,9 +21,10 @@ struct Slab {
   Tenant& tenant;
   SlabId id;
   uint64_t size;  // The donor's slab size, unless it has been kept from before a restart.
-  std::unique_ptr<MemorySlab> memory;  // None once parked.
-  std::unique_ptr<DiskSlab> disk;      // None on a donor that has no disk.
-  SlabHeader header;                   // Only Ledger::change_header() changes it.
+  std::unique_ptr<MemorySlab> memory;    // None once parked.
+  std::unique_ptr<DiskSlab> disk;        // None on a donor that has no disk.
+  std::unique_ptr<MemoryRecord> record;  // None where memory does not outlast the process.
+  SlabHeader header;                     // Only Ledger::change_header() changes it.
   Standing standing = Standing::kLent;
   bool parking = false;  // Its memory goes as soon as all of it is saved.
   uint64_t reads = 0;
@@ -33,6 +34,7 @@ struct Slab {
   // For the Saver.
   uint32_t written_end = 0;  // All beyond this is zero.
   Instant written_at{};
+  bool was_unsaved = false;       // At any time since it came into memory.
   bool ever_saved = false;        // Any part of it.
   bool rewritten = false;         // Since then.
   BlockMask dirty = 0;            // Written since they last set out for the disk.

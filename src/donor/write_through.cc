@@ -210,7 +210,7 @@ std::optional<Outcome> WriteThrough::refusal_for(Slab* slab) {
   if (slab == nullptr) {
     return Outcome::kNoSuchSlab;
   }
-  if (slab->is_writable() && ledger_.disk_is_fit()) {
+  if (slab->is_writable() && slab->disk && ledger_.disk_is_fit()) {
     return std::nullopt;
   }
   if (slab->standing == Standing::kLent) {

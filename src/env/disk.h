@@ -61,6 +61,7 @@ class DiskSlab {
   // Takes as much room again, unless that is scarce. From then on a save costs about as much as
   // its bytes, and at least a block, however they are scattered; write() is of no use.
   [[nodiscard]] virtual bool start_gathering() = 0;
+  virtual bool is_gathering() const = 0;
   // Ends all saves so far at once, however the disk is doing, and silences their callbacks.
   // Each page is left as it was, or as it was to be.
   virtual void abandon_saves() = 0;

@@ -3,10 +3,10 @@
 #include <malloc.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
-#include <sys/shm.h>
 
 #include <algorithm>
 #include <atomic>
+#include <latch>
 
 #include "base/drop_pages.h"
 #include "os/file.h"
@@ -15,26 +15,20 @@ namespace spillway {
 namespace {
 
 constexpr uint64_t kArenaSize = 1 * kGiB;
+// Each takes a mapping, and so may the gap after it. Linux allows 65,530 by default.
+constexpr size_t kMaxMappedFiles = 32000;
 
-void* map_anonymous(uint64_t size) {
-  return ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE,
-                -1, 0);
+void* map_anonymous(void* at, uint64_t size) {
+  return ::mmap(at, size, PROT_READ | PROT_WRITE,
+                MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | (at != nullptr ? MAP_FIXED : 0), -1,
+                0);
 }
 
-// SHM_LOCK keeps it out of swap, and succeeds wherever lock_all_memory() does. A locked mapping
-// would too, but the kernel unlocks each of its pages before it frees it, which halves the rate.
-void* map_locked_segment(uint64_t size) {
-  const int id = ::shmget(IPC_PRIVATE, size, SHM_NORESERVE | 0600);
-  if (id < 0) {
-    return MAP_FAILED;
-  }
-  void* const start = ::shmat(id, nullptr, 0);
-  ::shmctl(id, SHM_LOCK, nullptr);
-  ::shmctl(id, IPC_RMID, nullptr);  // It ends with the mapping.
-  if (start != MAP_FAILED) {
-    ::munlock(start, size);
-  }
-  return start;
+void advise_for_slabs(void* start, uint64_t size, uint64_t slab_size) {
+  // A huge page that two slabs shared could not be returned with either.
+  ::madvise(start, size, slab_size % kHugePageSize == 0 ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+  ::madvise(start, size, MADV_DONTDUMP);
+  ::madvise(start, size, MADV_DONTFORK);
 }
 
 }  // namespace
@@ -47,43 +41,127 @@ bool may_have_huge_pages() {
 
 class HugePageMemory::Slab final : public MemorySlab {
  public:
-  Slab(HugePageMemory& memory, Lane& lane, MutableBytes space)
-      : memory_(memory), lane_(lane), space_(space) {
+  Slab(HugePageMemory& memory, Worker& worker, MutableBytes space, FileNumber file)
+      : memory_(memory), worker_(worker), space_(space), file_(file) {
     memory_.untouched_ += space_.size();
-    memory_.populate(lane_.worker, space_, alive_);
+    memory_.populate(worker_, space_, alive_);
   }
   ~Slab() override {
     alive_.reset();
-    memory_.give_back(lane_, space_);
+    if (!is_named_) {
+      worker_.add_task(std::bind_front(&HugePageMemory::give_back, &memory_, space_, file_));
+    }
   }
 
   MutableBytes bytes() override { return space_; }
+  FileNumber file() const { return file_; }
+  void set_named(bool named) { is_named_ = named; }
 
  private:
   HugePageMemory& memory_;
-  Lane& lane_;
+  Worker& worker_;
   MutableBytes space_;
+  FileNumber file_;
+  bool is_named_ = false;  // By a record.
   std::shared_ptr<void> alive_ = std::make_shared<bool>();
+};
+
+class HugePageMemory::Record final : public MemoryRecord {
+ public:
+  Record(MemoryFolder& folder, MemoryFolder::Slot slot, Slab* slab) : folder_(folder), slot_(slot) {
+    name(slab);
+  }
+
+  void write(Bytes contents, MemorySlab* slab) override {
+    name(static_cast<Slab*>(slab));
+    folder_.write(slot_, slab_ != nullptr ? slab_->file() : FileNumber::kNone, contents);
+  }
+
+  void erase() override {
+    name(nullptr);
+    folder_.give_back(slot_);
+  }
+
+ private:
+  void name(Slab* slab) {
+    if (slab_ != nullptr) {
+      slab_->set_named(false);
+    }
+    slab_ = slab;
+    if (slab_ != nullptr) {
+      slab_->set_named(true);
+    }
+  }
+
+  MemoryFolder& folder_;
+  MemoryFolder::Slot slot_;
+  Slab* slab_ = nullptr;
 };
 
 void HugePageMemory::Unmap::operator()(std::byte* start) const {
   ::munmap(start, size);
 }
 
-HugePageMemory::HugePageMemory(EventLoop& loop, size_t workers)
-    : loop_(loop), has_huge_pages_(may_have_huge_pages()), lanes_(workers) {}
+HugePageMemory::HugePageMemory(EventLoop& loop, size_t workers,
+                               std::unique_ptr<MemoryFolder> folder)
+    : loop_(loop), folder_(std::move(folder)), workers_(workers) {
+  std::ranges::generate(workers_, [] { return std::make_unique<Worker>("slab-memory"); });
+}
+
+HugePageMemory::~HugePageMemory() {
+  std::latch busy_workers(std::ssize(workers_));
+  for (const auto& worker : workers_) {
+    worker->add_task([&] { busy_workers.count_down(); });
+  }
+  busy_workers.wait();
+  workers_.clear();
+}
 
 Result<std::unique_ptr<MemorySlab>> HugePageMemory::allocate(uint64_t size) {
-  CHECK(!lanes_.empty());
-  Lane& lane = lanes_[slabs_ever_made_++ % lanes_.size()];
-  TRY_ASSIGN(const MutableBytes space, take_space(lane, size));
-  return std::make_unique<Slab>(*this, lane, space);
+  FileNumber number = FileNumber::kNone;
+  Fd file;
+  if (folder_) {
+    number = folder_->next_file_number();
+    TRY_ASSIGN(file, folder_->create_slab(number, size));
+  }
+  Result<std::unique_ptr<Slab>> slab = place(size, number, file);
+  if (slab) {
+    return std::unique_ptr<MemorySlab>(*std::move(slab));
+  }
+  if (folder_) {
+    folder_->remove_slab(number);
+  }
+  return slab.error();
+}
+
+Result<std::unique_ptr<MemoryRecord>> HugePageMemory::allocate_record() {
+  CHECK(is_lasting());
+  TRY_ASSIGN(const MemoryFolder::Slot slot, folder_->take_slot());
+  return std::make_unique<Record>(*folder_, slot, nullptr);
+}
+
+Result<std::vector<KeptRecord>> HugePageMemory::take_kept() {
+  std::vector<KeptRecord> kept;
+  if (!folder_) {
+    return kept;
+  }
+  TRY_ASSIGN(std::vector<MemoryFolder::Entry> entries, folder_->load());
+  for (auto& [slot, number, contents] : entries) {
+    std::unique_ptr<Slab> slab;
+    if (number != FileNumber::kNone) {
+      TRY_ASSIGN(const Fd file, folder_->open_slab(number));
+      TRY_ASSIGN(slab, place(::lseek(file.get(), 0, SEEK_END), number, file));
+    }
+    auto record = std::make_unique<Record>(*folder_, slot, slab.get());
+    kept.push_back({std::move(contents), std::move(slab), std::move(record)});
+  }
+  return kept;
 }
 
 void HugePageMemory::after_returns(std::function<void()> done) {
-  const auto busy_workers = std::make_shared<std::atomic<size_t>>(lanes_.size());
-  for (Lane& lane : lanes_) {
-    lane.worker.add_task([this, busy_workers, done]() mutable {
+  const auto busy_workers = std::make_shared<std::atomic<size_t>>(workers_.size());
+  for (const auto& worker : workers_) {
+    worker->add_task([this, busy_workers, done]() mutable {
       if (--*busy_workers == 0) {
         ::malloc_trim(0);  // Handing pages on takes buffers, which are the system's memory too.
         loop_.post(std::move(done));
@@ -92,21 +170,40 @@ void HugePageMemory::after_returns(std::function<void()> done) {
   }
 }
 
-Result<MutableBytes> HugePageMemory::take_space(Lane& lane, uint64_t size) {
+Result<std::unique_ptr<HugePageMemory::Slab>> HugePageMemory::place(uint64_t size,
+                                                                    FileNumber number,
+                                                                    const Fd& file) {
+  CHECK(!workers_.empty());
+  if (size == 0 || mapped_files_ == kMaxMappedFiles) {
+    return failure("a donor has at most {} slabs in memory, and no empty one", kMaxMappedFiles);
+  }
+  TRY_ASSIGN(const MutableBytes space, take_space(size));
+  if (file) {
+    if (::mmap(space.data(), size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, file.get(), 0) ==
+        MAP_FAILED) {
+      return errno_failure("map a slab");
+    }
+    ++mapped_files_;
+    // It is never swapped anyway, and the kernel frees locked pages at half the rate.
+    ::munlock(space.data(), size);
+    advise_for_slabs(space.data(), size, size);
+  }
+  Worker& worker = *workers_[slabs_ever_made_++ % workers_.size()];
+  return std::make_unique<Slab>(*this, worker, space, number);
+}
+
+Result<MutableBytes> HugePageMemory::take_space(uint64_t size) {
   const std::lock_guard lock(mutex_);
-  std::vector<std::byte*>& free = lane.free[size];
+  std::vector<std::byte*>& free = free_[size];
   if (free.empty()) {
     const uint64_t count = std::max<uint64_t>(kArenaSize / size, 1);
     const uint64_t mapped = count * size + kHugePageSize;
-    void* const start = has_huge_pages_ ? map_anonymous(mapped) : map_locked_segment(mapped);
+    void* const start = map_anonymous(nullptr, mapped);
     if (start == MAP_FAILED) {
       return errno_failure("map {} for slabs", format_size(mapped));
     }
     arenas_.emplace_back(static_cast<std::byte*>(start), Unmap{mapped});
-    // A huge page that two slabs shared could not be returned with either.
-    ::madvise(start, mapped, size % kHugePageSize == 0 ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
-    ::madvise(start, mapped, MADV_DONTDUMP);
-    ::madvise(start, mapped, MADV_DONTFORK);
+    advise_for_slabs(start, mapped, folder_ ? kPageSize : size);
     const auto address = reinterpret_cast<uintptr_t>(start);
     std::byte* const first = arenas_.back().get() + (round_up(address, kHugePageSize) - address);
     for (uint64_t i = count; i-- > 0;) {
@@ -132,14 +229,18 @@ void HugePageMemory::populate(Worker& worker, MutableBytes rest, std::weak_ptr<v
   });
 }
 
-void HugePageMemory::give_back(Lane& lane, MutableBytes space) {
-  lane.worker.add_task([this, &lane, space] {
-    // This is also what clears the slab for its next tenant.
-    CHECK(drop_pages(space));
-    CHECK(has_huge_pages_ || ::madvise(space.data(), space.size(), MADV_REMOVE) == 0);
-    const std::lock_guard lock(mutex_);
-    lane.free[space.size()].push_back(space.data());
-  });
+void HugePageMemory::give_back(MutableBytes space, FileNumber file) {
+  // This clears an anonymous slab for its next tenant. For a file it shortens the next call, during
+  // which no other thread can change the map.
+  CHECK(drop_pages(space));
+  if (file != FileNumber::kNone) {
+    CHECK(map_anonymous(space.data(), space.size()) != MAP_FAILED);
+    advise_for_slabs(space.data(), space.size(), kPageSize);
+    --mapped_files_;
+    folder_->remove_slab(file);
+  }
+  const std::lock_guard lock(mutex_);
+  free_[space.size()].push_back(space.data());
 }
 
 }  // namespace spillway

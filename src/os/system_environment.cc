@@ -9,14 +9,30 @@
 #include "os/tcp.h"
 
 namespace spillway {
+namespace {
+
+// Null if there is none to be had.
+Result<std::unique_ptr<MemoryFolder>> open_memory_folder(const Path& path) {
+  if (!path.empty()) {
+    auto folder = MemoryFolder::open(path);
+    if (folder || folder.error().code == EWOULDBLOCK) {
+      return folder;
+    }
+    spdlog::warn("lent memory will not outlast this agent: {}", folder.error().message);
+  }
+  return std::unique_ptr<MemoryFolder>();
+}
+
+}  // namespace
 
 Result<std::unique_ptr<SystemEnvironment>> SystemEnvironment::create(EventLoop& loop,
                                                                      const SystemOptions& options,
                                                                      Lends lends) {
   std::unique_ptr<SystemEnvironment> system(new SystemEnvironment(loop));
   system->network_ = std::make_unique<TcpNetwork>(loop);
+  TRY_ASSIGN(auto memory_folder, open_memory_folder(options.memory_folder));
   system->memory_ = std::make_unique<HugePageMemory>(
-      loop, lends == Lends::kYes ? HugePageMemory::kDonorsWorkers : 0);
+      loop, lends == Lends::kYes ? HugePageMemory::kDonorsWorkers : 0, std::move(memory_folder));
   auto disk = std::make_unique<DirectDisk>(loop, options.disk_directory, options.disk_limit);
   if (!options.slab_folder.empty()) {
     if (const Status kept = disk->keep_in(options.slab_folder); !kept) {

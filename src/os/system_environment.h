@@ -29,7 +29,8 @@ struct SystemOptions {
 
   Site site;  // Matters only to link caps.
   LinkOptions links;
-  Path slab_folder;  // For slabs that are to outlast the process; else empty.
+  Path slab_folder;    // For slabs that are to outlast the process; else empty.
+  Path memory_folder;  // The same for their memory: see MemoryFolder.
 };
 
 // The real world: TCP, a disk with direct I/O, and memory on huge pages, all reporting to one

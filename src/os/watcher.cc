@@ -18,7 +18,7 @@
 namespace spillway {
 namespace {
 
-constexpr std::initializer_list<int> kPassedOn = {SIGINT, SIGTERM, SIGHUP};
+constexpr std::initializer_list<int> kPassedOn = {SIGINT, SIGTERM, SIGHUP, SIGUSR2};
 // A killed child keeps its descriptors until it has freed its memory.
 constexpr Duration kPredecessorPatience = 1min;
 constexpr Duration kStatusPatience = 500ms;

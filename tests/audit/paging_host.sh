@@ -86,7 +86,7 @@ restart_empty() {
   echo "$agents" | xargs kill -9
   for agent in $agents; do await "! kill -0 $agent"; done
   for host; do
-    rm -rf "$CLUSTER/$host"/disk/slabs-*
+    rm -rf "$CLUSTER/$host"/disk/slabs-* "$CLUSTER/$host/slab-memory/slabs"
     setsid spillway agent --config "$CLUSTER/$host/agent.toml" >>"$CLUSTER/$host/agent.log" 2>&1 &
   done
 }

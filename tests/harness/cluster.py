@@ -86,20 +86,32 @@ class Host(Daemon):
         if not list(Path("/sys/class/net").glob("*/device")):
             self.show_cards("02:00:00:00:00:01")
 
-    def wipe(self):
-        """Kills the agent if it runs, and removes the slabs that it has left on its disk."""
+    def slab_files(self):
+        """Its slabs that are in memory, which outlast the agent."""
+        return list(self.directory.glob("slab-memory/slabs/[0-9]*"))
+
+    def lose_memory(self):
+        """Kills the agent if it runs, and frees the slabs that it has left in memory, as a reboot does."""
         self.kill()
+        shutil.rmtree(self.directory / "slab-memory" / "slabs", ignore_errors=True)
+
+    def wipe(self):
+        """The same, and removes the slabs that it has left on its disk."""
+        self.lose_memory()
         for folder in (self.directory / "disk").glob("slabs-*"):
             shutil.rmtree(folder)
 
     def restart(self, wrapper=(), keep_slabs=False):
-        """Kills the agent if it runs, starts it again under `wrapper`, and waits until it serves.
-
-        By default that is the worst case, in which its disk has lost the slabs too.
-        """
-        self.kill()
-        if not keep_slabs:
+        """Like `start`, after a reboot. By default that is the worst case, in which its disk has lost the slabs too."""
+        if keep_slabs:
+            self.lose_memory()
+        else:
             self.wipe()
+        self.start(wrapper)
+
+    def start(self, wrapper=()):
+        """Kills the agent if it runs, starts it again under `wrapper`, and waits until it serves."""
+        self.kill()
         self._start([*self._hardware, *wrapper, self.program, "agent", "--config", self.config])
         wait_until(lambda: self.command("status", check=False).returncode == 0, f"{self} serves")
 

@@ -2,16 +2,20 @@
 
 import contextlib
 import ctypes
+import os
+import re
+import struct
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import MIB, wait_until
+from harness import MIB, PAGE, wait_until
 from harness.checks import assert_same, needs_root
 
 SIZE = 32 * MIB
-SHM_LOCKED = 0o2000
+FRAME_NUMBER = (1 << 55) - 1
+UNEVICTABLE = 18
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 WAIT_FOR_THREADS = 0x40000000
 WITHOUT_HUGE_PAGES = [sys.executable, "-c", """import ctypes, os, sys
@@ -20,13 +24,16 @@ assert ctypes.CDLL(None).prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0) == 0
 os.execv(sys.argv[1], sys.argv[1:])"""]
 
 
-def segments_of(pid):
-    names, *rows = map(str.split, Path("/proc/sysvipc/shm").read_text().splitlines())
-    return [segment for row in rows if int((segment := dict(zip(names, row)))["cpid"]) == pid]
-
-
-def bytes_in_segments(pid):
-    return sum(int(segment["rss"]) for segment in segments_of(pid))
+def unevictable_pages(pid, mappings):
+    """By the kernel's flags of each page."""
+    count = 0
+    with open(f"/proc/{pid}/pagemap", "rb") as pagemap, open("/proc/kpageflags", "rb") as flags:
+        for mapping in mappings:
+            start, end = (int(address, 16) // PAGE for address in mapping.split()[0].split("-"))
+            for (entry,) in struct.iter_unpack("Q", os.pread(pagemap.fileno(), (end - start) * 8, start * 8)):
+                if frame := entry & FRAME_NUMBER:
+                    count += struct.unpack("Q", os.pread(flags.fileno(), 8, frame * 8))[0] >> UNEVICTABLE & 1
+    return count
 
 
 @contextlib.contextmanager
@@ -52,17 +59,16 @@ def test_small_pages_cannot_be_swapped_and_need_no_unlocking(start_cluster, star
     donor.restart(WITHOUT_HUGE_PAGES)
     device = start_device(borrower, SIZE)
     data = device.fill()
-    assert bytes_in_segments(donor.pid) >= SIZE / 2
-    assert all(int(segment["perms"], 8) & SHM_LOCKED for segment in segments_of(donor.pid))
-    for mapping in Path(f"/proc/{donor.pid}/smaps").read_text().split("/SYSV")[1:]:
-        assert "lo" not in mapping.split("VmFlags:")[1].splitlines()[0].split()
+    mappings = [mapping for mapping in re.split(r"\n(?=[0-9a-f]+-)", Path(f"/proc/{donor.pid}/smaps").read_text())
+                if "/slabs/" in mapping.splitlines()[0]]
+    assert len(mappings) * 2 * MIB >= SIZE / 2
+    for mapping in mappings:
+        assert "lo" not in mapping.split("VmFlags:")[1].split()
+    assert unevictable_pages(donor.pid, mappings) * PAGE >= SIZE / 2
     assert_same(device.read(), data)
     donor.command("reclaim", "1T")
-    assert bytes_in_segments(donor.pid) == 0
+    assert donor.slab_files() == []
     assert_same(device.read(), data)
-    pid = donor.pid
-    donor.kill()
-    wait_until(lambda: not segments_of(pid), "they end with the agent")
 
 
 @needs_root

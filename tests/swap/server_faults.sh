@@ -94,7 +94,7 @@ survives_kills_and_an_upgrade() {
 lose_all_pages() {
   pause_donors
   for host in $DONORS; do
-    restart_agent "$host" spillway rm -r "$CLUSTER/$host"/disk/slabs-*
+    restart_agent "$host" spillway rm -r "$CLUSTER/$host"/disk/slabs-* "$CLUSTER/$host/slab-memory/slabs"
   done
 }
 

@@ -38,6 +38,7 @@ class DisplacedDonors : public testing::Test {
     sim::Machine& machine = cluster_.machine(address);
     Occupant& occupant = occupants_[address];
     occupant.donor.reset();
+    machine.memory().reboot();
     cluster_.world().run_for(10ms);
     disks_[{address, occupant.identity}] = std::exchange(machine.disk().left, {});
     machine.disk().left = disks_[{address, identity}];

@@ -41,8 +41,13 @@ class TestCluster {
   Donor& donor(size_t i) { return *donors_[i]; }
   bool is_running(size_t i) const { return donors_[i] != nullptr; }
 
-  // A donor that is stopped keeps its disk, and one that crashes loses that too.
-  void stop(size_t i) { donors_[i].reset(); }
+  // A donor that is killed keeps its memory. One that is stopped keeps only its
+  // disk, and one that crashes loses that too.
+  void kill(size_t i) { donors_[i].reset(); }
+  void stop(size_t i) {
+    kill(i);
+    machines_[i].memory().reboot();
+  }
   void crash(size_t i) {
     stop(i);
     machines_[i].disk().left.clear();

@@ -1,0 +1,35 @@
+#pragma once
+
+// What a donor leaves for the next; see docs/disk-format.md.
+
+#include <optional>
+
+#include "donor/tenant.h"
+
+namespace spillway {
+
+// Whose a slab is. The disk keeps this with its bytes.
+struct SlabLabel {
+  Token token;
+  SlabId id;
+  Origin origin;
+  Name name;
+
+  static SlabLabel of(const Tenant& tenant, SlabId id);
+  void describe(Tenant& tenant) const;
+};
+
+// What lasting memory keeps of a slab, whether its bytes are there too or parked.
+struct SlabRecord {
+  SlabLabel label;
+  Address donor;
+  uint32_t size;
+  bool disk_is_current;  // The next donor will find all that was acknowledged on the disk.
+  bool is_torn;
+  SlabHeader header;
+
+  std::vector<std::byte> encode() const;
+  static std::optional<SlabRecord> decode(Bytes bytes);
+};
+
+}  // namespace spillway
