@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "control/figures.h"
 #include "control/targets.h"
+#include "os/direct_disk.h"
 #include "os/pid_file.h"
 #include "protocol/handshake.h"
 #include "swap/folder.h"
@@ -123,6 +124,7 @@ Status Agent::start_lending() {
                              .slab_folder = slab_folder_of(config_),
                              .memory_folder = memory_folder_of(config_)};
   TRY_ASSIGN(system_, SystemEnvironment::create(loop_, system, SystemEnvironment::Lends::kYes));
+  system_->disk().set_floor(config_.disk_floor_percent);
   config_.donor.host_secret = load_host_secret(system.disk_directory);
   config_.donor.repair_rate = config_.terms.repair_rate;
   config_.donor.is_own_volume = [this](VolumeId id) { return roster_ && roster_->lists(id); };

@@ -301,6 +301,9 @@ Result<AgentConfig> parse_config(const Path& file, std::string_view text) {
     read_quotas(in, config);
     read_reclaiming(in, config);
     read_swap(in, config);
+    // Modelled hosts lend from a disk that is no host's own.
+    config.disk_floor_percent = config.swap.modelled ? 0 : config.disk_floor_percent;
+    in.number("disk_floor_percent", config.disk_floor_percent, 0, 100);
     read_attach_scope(in, config.attach_scope);
     in.number("total_multiple", config.total_multiple, 0, kMaxTotalMultiple);
     in.flag("compressed_tier", config.swap.compressed_tier);

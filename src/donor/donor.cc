@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "donor/disk_floor.h"
 #include "donor/fair_share.h"
 #include "donor/forgetting.h"
 #include "donor/ledger.h"
@@ -260,6 +261,7 @@ class LeasingDonor final : public Donor, private Session::Host {
     });
     ledger_.quotas().recount(ledger_.tenants());
     fair_share_.review(kTick);
+    disk_floor_.review();
     if (stopping_) {
       parking_timer_->set_soon();
     }
@@ -333,6 +335,7 @@ class LeasingDonor final : public Donor, private Session::Host {
   Peers peers_;
   Reclaimer reclaimer_;
   FairShare fair_share_;
+  DiskFloor disk_floor_{ledger_, [this] { reclaimer_.review_standings(); }};
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;
   std::map<uint64_t, Duration> strangers_;  // The ages of the sessions not yet admitted.
   std::set<uint64_t> awaiting_admission_;   // Those of them whose Hello has come.

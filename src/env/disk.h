@@ -99,6 +99,9 @@ class Disk {
   // Whether there are any such, or any that could not be erased.
   virtual bool may_bring_back_erased() const { return erasing_bytes() != 0; }
 
+  // How far its file system has fallen below the room that is to be left to others.
+  virtual uint64_t bytes_below_floor() const { return 0; }
+
   // How many destroyed slabs wait to be cleared, ahead of any later read or write.
   virtual size_t releases_queued() const { return 0; }
 };

@@ -44,7 +44,10 @@ class DirectDisk final : public Disk {
   uint64_t erasing_bytes() const override { return erasing_; }
   bool may_bring_back_erased() const override { return erasing_ != 0 || erasure_failed_; }
   size_t releases_queued() const override { return releases_queued_; }
+  uint64_t bytes_below_floor() const override;
 
+  // Nothing is allocated that would leave less than this part of the file system free.
+  void set_floor(uint32_t percent) { floor_percent_ = percent; }
   // What is allocated beyond it stays.
   void set_limit(uint64_t limit) { limit_ = limit; }
 
@@ -94,6 +97,7 @@ class DirectDisk final : public Disk {
   Fd folder_lock_;
   bool awaits_files_ = false;
   uint64_t limit_;
+  uint32_t floor_percent_ = 0;
   uint64_t allocated_ = 0;
   uint64_t most_room_ = 0;                // That the file system has been seen to have.
   std::atomic<uint64_t> unreserved_ = 0;  // Allocated, but not yet taken from the file system.
