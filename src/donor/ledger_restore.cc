@@ -11,12 +11,11 @@ Status Ledger::claim_kept_memory() {
   std::vector<KeptRecord*> useless;
   for (KeptRecord& kept : all) {
     std::optional<SlabRecord> record = SlabRecord::decode(kept.contents);
-    if (!record || (kept.slab && kept.slab->bytes().size() != record->size)) {
-      useless.push_back(&kept);
-    } else if (record->donor == options_.listen &&
-               (!kept.slab || record->size == options_.slab_size)) {
+    const bool is_sound = record && (!kept.slab || kept.slab->bytes().size() == record->size);
+    if (is_sound && record->donor == options_.listen &&
+        (!kept.slab || record->size == options_.slab_size)) {
       kept_.push_back({*std::move(record), std::move(kept)});
-    } else if (!kept.slab || record->disk_is_current ||
+    } else if (!is_sound || !kept.slab || record->disk_is_current ||
                record->header.state == SlabState::kFilling) {
       useless.push_back(&kept);
     } else {

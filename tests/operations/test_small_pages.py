@@ -60,7 +60,7 @@ def test_small_pages_cannot_be_swapped_and_need_no_unlocking(start_cluster, star
     device = start_device(borrower, SIZE)
     data = device.fill()
     mappings = [mapping for mapping in re.split(r"\n(?=[0-9a-f]+-)", Path(f"/proc/{donor.pid}/smaps").read_text())
-                if "/slabs/" in mapping.splitlines()[0]]
+                if re.match(r".*/slabs/\d+\n", mapping)]
     assert len(mappings) * 2 * MIB >= SIZE / 2
     for mapping in mappings:
         assert "lo" not in mapping.split("VmFlags:")[1].split()
