@@ -31,6 +31,14 @@ void advise_for_slabs(void* start, uint64_t size, uint64_t slab_size) {
   ::madvise(start, size, MADV_DONTFORK);
 }
 
+// By faults, which lock only their own mapping. MADV_POPULATE_WRITE locks the whole map, and each
+// new slab would wait for that on the event loop. No write that runs meanwhile is lost.
+__attribute__((no_sanitize("thread"))) void touch(MutableBytes pages) {
+  for (size_t at = 0; at < pages.size(); at += kPageSize) {
+    __atomic_fetch_or(reinterpret_cast<volatile uint8_t*>(&pages[at]), 0, __ATOMIC_RELAXED);
+  }
+}
+
 }  // namespace
 
 bool may_have_huge_pages() {
@@ -219,8 +227,10 @@ Result<MutableBytes> HugePageMemory::take_space(uint64_t size) {
 void HugePageMemory::populate(Worker& worker, MutableBytes rest, std::weak_ptr<void> while_alive) {
   worker.add_chore([this, &worker, rest, while_alive = std::move(while_alive)] {
     const size_t step = std::min<size_t>(rest.size(), kHugePageSize);
-    if (!while_alive.expired() && ::madvise(rest.data(), step, MADV_POPULATE_WRITE) == 0 &&
-        step < rest.size()) {
+    if (!while_alive.expired()) {
+      touch(rest.first(step));
+    }
+    if (!while_alive.expired() && step < rest.size()) {
       untouched_ -= step;
       populate(worker, rest.subspan(step), while_alive);
     } else {

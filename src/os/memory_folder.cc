@@ -130,7 +130,10 @@ MemoryFolder::FileNumber MemoryFolder::next_file_number() {
 Result<Fd> MemoryFolder::create_slab(FileNumber file, uint64_t size) const {
   Fd slab(::openat(folder_.get(), file_name_of(file).c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC,
                    0600));
-  if (slab && ::ftruncate(slab.get(), static_cast<off_t>(size)) == 0) {
+  // Under strict overcommit a tmpfs may refuse a page later, and the fault would be fatal.
+  const auto end = static_cast<off_t>(size);
+  if (slab && ::ftruncate(slab.get(), end) == 0 &&
+      (!is_overcommit_strict_ || ::fallocate(slab.get(), 0, 0, end) == 0 || errno == EOPNOTSUPP)) {
     return slab;
   }
   Error error = errno_failure("make a slab in {}", path_.string());
