@@ -41,3 +41,18 @@ hosts take 1.9 to 2.1 s (six runs), 12 take 6.5 and 7.1 s, and 30 take 7.0 s.
 An error from Serf's `tags` call does not mean that it failed. When 100 hosts started together, every
 agent logged that Serf was down: the call had timed out waiting for its own gossip, with the tags
 already set. The agent now looks at the tags before it believes the error.
+
+## DNS at 10,000 hosts
+
+One answer holds about 4,090 A records or 2,340 AAAA, and none has a rack. Without racks a volume's first copy is in its own rack only by chance, and most reads cross the uplinks.
+
+| option | |
+|---|---|
+| A name for each rack | Gives racks for nothing, but 10,000 hosts that look up 250 names every 30 s make 83,000 queries a second, and Kubernetes needs a Service for each rack. |
+| Agents pass lists to each other | A second Serf. |
+| **A few names, and each agent calls each host once for its rack** | Chosen. Nothing to set up. A handshake already says the rack. |
+
+The calls go in the order of the bits that an address shares with the host's own: 256 in the first 7 s, and then four a second, so 10,000 take 41 minutes.
+Nothing is saved, since the neighbours are known again seconds after a restart. News of a neighbour is passed to borrowers after 1 s, and other news after a minute.
+
+A real agent listed 10,000 addresses from five names in a hosts file, four of them alive. No real name server was used, and Serf has not been run beyond 100 hosts.

@@ -10,6 +10,7 @@
 #include "control/targets.h"
 #include "os/direct_disk.h"
 #include "os/pid_file.h"
+#include "os/tcp.h"
 #include "protocol/handshake.h"
 #include "swap/folder.h"
 
@@ -285,6 +286,17 @@ void Agent::finish_stopping() {
 void Agent::publish_terms() {
   Terms terms = config_.terms;
   terms.candidates = membership_->candidates();
+  if (!rack_finder_ && membership_->follows_dns() && !terms.candidates.empty()) {
+    Address own = donor_->address();
+    if (own.is_wildcard()) {
+      own = Address::parse(own_address_towards(terms.candidates.front().address)).value_or(own);
+    }
+    rack_finder_.emplace(system_->environment(), Candidate{own, config_.donor.site.rack},
+                         config_.terms.secrets, [this] { publish_terms(); });
+  }
+  if (rack_finder_) {
+    rack_finder_->add_racks(terms.candidates);
+  }
   roster_->set_terms(std::move(terms));
 }
 

@@ -13,6 +13,7 @@
 #include "agent/swap_containers.h"
 #include "agent/swap_host.h"
 #include "agent/volume_folder_cleanup.h"
+#include "membership/rack_finder.h"
 
 namespace spillway {
 
@@ -83,6 +84,7 @@ class Agent {
   std::optional<Roster> roster_;
   std::optional<VolumeFolderCleanup> folder_cleanup_;
   std::optional<Membership> membership_;
+  std::optional<RackFinder> rack_finder_;  // Once there is a DNS name.
   std::unique_ptr<MetricsServer> metrics_;
   SwapFitness swap_fitness_{config_};
   std::optional<SwapHost> swap_;

@@ -27,15 +27,18 @@ Address address_of(const addrinfo& entry, uint16_t port) {
 // Asks the system's resolver, which may block. The answer is sorted and distinct.
 PeerSource::Answer resolve(const DnsName& dns) {
   const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_STREAM};
-  addrinfo* list = nullptr;
-  if (const int problem = ::getaddrinfo(dns.name.c_str(), nullptr, &hints, &list); problem != 0) {
-    return failure("the look-up failed ({})", ::gai_strerror(problem));
-  }
   std::set<Candidate> peers;
-  for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
-    peers.insert({.address = address_of(*entry, dns.port)});
+  for (const std::string_view name : split(dns.name, ',')) {
+    addrinfo* list = nullptr;
+    const int problem = ::getaddrinfo(std::string(name).c_str(), nullptr, &hints, &list);
+    if (problem != 0) {
+      return failure("the look-up of {} failed ({})", name, ::gai_strerror(problem));
+    }
+    for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
+      peers.insert({.address = address_of(*entry, dns.port)});
+    }
+    ::freeaddrinfo(list);
   }
-  ::freeaddrinfo(list);
   return std::vector(peers.begin(), peers.end());
 }
 
@@ -68,7 +71,7 @@ Result<DnsName> DnsName::parse(std::string_view text) {
   const size_t colon = text.find(':');
   const std::string_view name = text.substr(0, colon);
   const auto port = parse_number<uint16_t>(colon == text.npos ? "" : text.substr(colon + 1));
-  if (name.empty() || port.value_or(0) == 0) {
+  if (split(name, ',').empty() || port.value_or(0) == 0) {
     return failure("'{}' is not a name and a port, such as spillway.example.com:7460", text);
   }
   return DnsName{std::string(name), *port};

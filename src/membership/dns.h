@@ -8,7 +8,8 @@
 
 namespace spillway {
 
-// A name with one A or AAAA record for each host, and the port that they all listen on.
+// A name with one A or AAAA record for each host, and the port that they all listen on. One answer
+// holds 2,300 to 4,000, so there may be several names, with commas between them.
 struct DnsName {
   std::string name;
   uint16_t port = 0;

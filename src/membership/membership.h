@@ -30,6 +30,7 @@ class Membership {
   void reconfigure(MembershipOptions options);
 
   std::vector<Candidate> candidates() const;
+  bool follows_dns() const { return dns_ != nullptr; }
   // Whether DNS or Serf fails to answer, so that the list may be out of date.
   bool is_stale() const;
 

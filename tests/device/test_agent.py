@@ -1,8 +1,10 @@
 """The agent as an operator meets it: status, metrics, membership, permissions, and headroom."""
 
+import json
 import os
 import re
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -102,6 +104,28 @@ def test_peers_follow_a_dns_name(cluster, start_device):
     wait_until(lambda: device.status()["disk_bytes"] == 0, "the pages have moved to the new peers")
     assert cluster[0].status()["peers"] == len(addresses)
     assert_same(device.read(), data)
+
+
+@needs_root
+def test_several_dns_names_list_ten_thousand_peers_and_the_agent_learns_the_nearest_racks(cluster):
+    addresses = [host.status()["listen"].split(":") for host in cluster.hosts]
+    far_block = int(addresses[0][0].split(".")[1]) ^ 128
+    ips = [ip for ip, _ in addresses]
+    ips += [f"127.{far_block}.{1 + i // 250}.{1 + i % 250}" for i in range(10_000 - len(ips))]
+    records = cluster.directory / "hosts"
+    records.write_text("".join(f"{ip} part{i % 5}.test\n" for i, ip in enumerate(ips)))
+    cluster[0].configure(peers=[], dns=",".join(f"part{i}.test" for i in range(5)) + f":{addresses[0][1]}")
+    cluster[0].restart(["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', records])
+    wait_until(lambda: cluster[0].status()["peers"] == len(ips), "all are listed")
+
+    def racks_told_to_a_borrower():
+        with socket.socket(socket.AF_UNIX) as line:
+            line.connect(str(cluster[0].socket))
+            line.sendall(b'{"type":"borrow"}\n')
+            return {peer["rack"] for peer in json.loads(line.makefile().readline())["candidates"]}
+
+    wait_until(lambda: racks_told_to_a_borrower() >= {f"rack{host.rack}" for host in cluster.hosts},
+               "the racks are known", seconds=90)
 
 
 def test_the_secret_can_be_rotated_under_a_live_volume(cluster, start_device):
