@@ -99,7 +99,8 @@ class Cgroup:
     def uncached_bytes(self):
         """Unlike a resident size, this counts pages that are unmapped but still pinned."""
         used = int((self.path / ("memory.current" if V2 else "memory.usage_in_bytes")).read_text())
-        return used - self._counters("memory.stat")["file" if V2 else "total_cache"]
+        stat = self._counters("memory.stat")  # It takes shared memory for cache.
+        return used - (stat["file"] - stat["shmem"] if V2 else stat["total_cache"] - stat["total_shmem"])
 
     def anonymous_and_shared_bytes(self):
         stat = self._counters("memory.stat")
