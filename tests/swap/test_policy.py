@@ -2,6 +2,7 @@
 
 import re
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -101,6 +102,51 @@ def test_cold_regions_leave_as_huge_pages_and_those_of_a_fork_are_not_copied(clu
     assert int(outcome.output) * 1024 < 10 * MIB  # What the parent no longer shares is the child's alone.
     wait_until(lambda: "the policy paged out" in cluster[0].log.read_text(), "the agent logs its counts")
     assert int(re.search(r"paged out (\d+) MiB of huge pages", cluster[0].log.read_text())[1]) >= 20
+
+
+# It uses two pages in three of what has left, so whole blocks come, and a child shares them all.
+LEAVES_FETCHED_PAGES = f"""
+import mmap, os, sys, time, zlib
+def fill(mib):
+    memory = mmap.mmap(-1, mib * {MIB}, flags=mmap.MAP_PRIVATE)
+    for _ in range(mib):
+        memory.write(os.urandom({PAGE}) * ({MIB} // {PAGE}))
+    return memory
+def kib(field):
+    return int(dict(line.split()[:2] for line in open("/proc/self/smaps_rollup"))[field])
+memory = fill(120)
+expected = zlib.crc32(memory)
+fill(400).close()
+ended, ending = os.pipe()
+if os.fork() == 0:
+    os.close(ending)
+    os.read(ended, 1)
+    os._exit(zlib.crc32(memory) != expected)
+before = kib("Swap:")
+for page in range(len(memory) // {PAGE}):
+    if page % 3:
+        memory[page * {PAGE}]
+    if page % 64 == 0:
+        time.sleep(0.002)
+time.sleep(1)
+print(before // 1024, kib("Swap:") // 1024, flush=True)
+input()
+os.close(ending)
+sys.exit(os.wait()[1] != 0 or zlib.crc32(memory) != expected)
+"""
+
+
+def test_fetched_pages_that_go_unused_are_mapped_and_stay_shared_with_a_fork(cluster):
+    with Container(cluster[0], LIMIT, [sys.executable, "-c", LEAVES_FETCHED_PAGES]) as container:
+        before, unmapped = map(int, container.process.stdout.readline().split())
+        copied = [int(re.search(r"Private_Dirty: +(\d+)", Path(f"/proc/{pid}/smaps_rollup").read_text())[1]) * 1024
+                  for pid in container.members()]
+        container.process.stdin.write("\n")
+        outcome = container.finish(seconds=120)
+    assert outcome.status == 0, outcome.log
+    print(f"{unmapped} MiB of {before} are not mapped; {copied} bytes are private")
+    assert before > 100 and unmapped < before / 4  # The program has left a third.
+    assert max(copied) < 15 * MIB
 
 
 # It grows at once until its cgroup holds that many bytes, and then uses them for a while.

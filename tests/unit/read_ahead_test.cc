@@ -64,6 +64,19 @@ class ModelProcess : public Memory {
     }
   }
 
+  void give_up(const FetchedPages& fetched) override {
+    for (const size_t page : pages_of(Range::of_pages(fetched.region_start, kRegionPages))) {
+      const bool is_named =
+          (fetched.unseen[page / kChunkPages % kRegionChunks] >> page % kChunkPages & 1) != 0;
+      if (is_named && pages_[page].state == State::kCached) {
+        pages_[page].state = State::kMapped;
+      }
+    }
+  }
+
+  size_t unused_pages() const { return std::ranges::count(pages_, State::kCached, &Page::state); }
+  void note_swapped(uint64_t bytes) { predictor_.set_pressure({.swapped_bytes = bytes}); }
+
  private:
   static constexpr uintptr_t kStart = uintptr_t{1} << 46;
 
@@ -142,6 +155,16 @@ TEST_F(ReadAheadTest, NorDoesOneThatUsesOnlyTwoPagesInFive) {
     process_.use(page);
   }
   expect_few_faults_and_little_waste(100);
+}
+
+TEST_F(ReadAheadTest, UnusedPagesAreGivenUpAlsoIfTheProgramOnlyGrows) {
+  for (size_t page = 0; page < kUsed; page += 2) {
+    process_.use(page);
+  }
+  EXPECT_GT(process_.unused_pages(), 0);
+  EXPECT_LT(process_.unused_pages(), kUsed / 4);
+  process_.note_swapped(3 * kUsed * kPageSize);
+  EXPECT_EQ(process_.unused_pages(), 0);
 }
 
 TEST_F(ReadAheadTest, RegionsThatAreUsedWholeInAnyOrderComeWhole) {

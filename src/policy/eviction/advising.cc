@@ -31,19 +31,15 @@ std::vector<Written> page_out(const Fd& process, const Pagemap& pagemap, const A
       advice.needs_writing ? pagemap.region(start) : Pagemap::Entries{};
   const unsigned most = advice.needs_writing && !is_huge ? kMostDirtyChunksAtOnce : kRegionChunks;
   std::vector<Written> written;
-  for (uint64_t left = is_huge ? kAllChunks : advice.chunks; left != 0;) {
-    const unsigned first = std::countr_zero(left);
-    const unsigned count = std::min<unsigned>(std::countr_one(left >> first), most);
-    left &= ~low_bits(first + count);
+  for (const Range run : runs_of(is_huge ? kAllChunks : advice.chunks, start, most)) {
     Written piece;
     for (const uint64_t entry :
-         std::span(entries).subspan(first * kChunkPages, count * kChunkPages)) {
+         std::span(entries).subspan((run.start - start) / kPageSize, run.pages())) {
       if ((entry & Pagemap::kPresent) != 0) {
         piece = {entry & Pagemap::kFrame, piece.bytes + kPageSize};
       }
     }
-    advise(process, Range::of_pages(start + first * kChunkBytes, count * kChunkPages),
-           MADV_PAGEOUT);
+    advise(process, run, MADV_PAGEOUT);
     if (piece.bytes != 0) {
       written.push_back(piece);
     }

@@ -8,8 +8,6 @@ namespace {
 // An epoch lasts while this share of what is in swap comes in. A predicted page has two epochs to
 // be used, so under random access about an eighth of them are, by chance.
 constexpr uint64_t kEpochsToReadAll = 16;
-// What has left together is seldom used at random, and gets longer.
-constexpr uint64_t kEpochsToReadAllRuns = 6;
 constexpr uint64_t kShortestEpochPages = 4 * kMiB / kPageSize;
 constexpr uint64_t kLongestEpochPages = 256 * kMiB / kPageSize;
 constexpr uint64_t kEpochsToSettle = 2;
@@ -41,9 +39,10 @@ Predictor::Predictor(Memory& memory) : memory_(memory), epoch_pages_(kShortestEp
 }
 
 void Predictor::set_pressure(const Pressure& pressure) {
-  const uint64_t epochs = pressure.leaves_in_runs ? kEpochsToReadAllRuns : kEpochsToReadAll;
-  epoch_pages_ = std::clamp(pressure.swapped_bytes / kPageSize / epochs, kShortestEpochPages,
-                            kLongestEpochPages);
+  const uint64_t swapped = pressure.swapped_bytes / kPageSize;
+  epoch_pages_ = std::clamp(swapped / kEpochsToReadAll, kShortestEpochPages, kLongestEpochPages);
+  clock_ += minus_or_zero(swapped, std::exchange(swapped_pages_, swapped));
+  catch_up_with_clock();
 }
 
 Predictor::Region* Predictor::find(pid_t process, uint64_t region) {
@@ -98,6 +97,7 @@ bool Predictor::note_use(const Region& region, const Fault& fault) {
       each->unseen[chunk] &= ~page;
       each->rule->note_use(pages, minus_or_zero(each->pages, each->used));
       each->used += pages;
+      each->used_chunks |= bit(chunk);
       was_fetched |= each->is_fetched;
     }
   }
@@ -210,6 +210,10 @@ void Predictor::catch_up_with_clock() {
 
 void Predictor::settle(const Prediction& prediction) {
   std::erase(find(prediction.process, prediction.region)->predictions, &prediction);
+  if (prediction.is_fetched) {
+    memory_.give_up({prediction.process, prediction.region * kRegionBytes, prediction.unseen,
+                     prediction.used_chunks});
+  }
   prediction.rule->note_end(prediction.used, minus_or_zero(prediction.pages, prediction.used));
 }
 

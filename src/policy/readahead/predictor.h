@@ -19,7 +19,8 @@ namespace spillway::policy {
 // rule is followed for as long as enough of the pages that it predicts are used. So scans in either
 // direction, by one thread or many, and dense use in any order are all the same case.
 //
-// Its clock counts the pages that come in, so it serves slow and quick programs alike.
+// Its clock counts the pages that come in, and the growth of what is in swap, so it serves slow and
+// quick programs alike.
 class Predictor {
  public:
   explicit Predictor(Memory& memory);
@@ -43,6 +44,7 @@ class Predictor {
     uint64_t region = 0;
     uint32_t chunks = 0;
     RegionPages unseen{};
+    ChunkSet used_chunks = 0;
     uint32_t pages = 0;
     uint32_t used = 0;
     Range range;  // From the first to the last chunk that has such pages.
@@ -85,6 +87,7 @@ class Predictor {
 
   Memory& memory_;
   uint64_t epoch_pages_;
+  uint64_t swapped_pages_ = 0;
   uint64_t clock_ = 0;
   uint64_t epoch_ = 0;
   uint64_t epoch_began_ = 0;

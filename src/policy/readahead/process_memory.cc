@@ -16,6 +16,7 @@ namespace {
 constexpr uint64_t kFetchedAtOnce = 256 * kKiB;
 // A program is taken to go through its memory at about 1 GiB/s, to put the fetches in order.
 constexpr Duration kTimeToUseAPage = 4us;
+constexpr Duration kGivenUpAfter = 20ms;  // So that fetches go first.
 
 // How many of these pages can be read with no more requests than QueueRoom allows at once.
 size_t count_pages_at_once(std::span<const uint64_t> entries, bool is_merged) {
@@ -82,15 +83,12 @@ void ProcessMemory::set_soft_limit(uint64_t bytes) {
 RegionPages ProcessMemory::swapped_pages(const Fault& near, uintptr_t region_start) {
   const Pagemap pagemap(near.process);
   const Pagemap::Entries entries = pagemap.region(region_start);
-  const bool is_shared = (pagemap.entry(near.address) & Pagemap::kFileOrShared) != 0;
-  RegionPages swapped{};
-  for (size_t page = 0; page < entries.size(); ++page) {
-    if (is_shared ? (entries[page] & Pagemap::kPresent) == 0
-                  : (entries[page] & Pagemap::kSwapped) != 0) {
-      swapped[page / kChunkPages] |= bit(page % kChunkPages);
-    }
+  if ((pagemap.entry(near.address) & Pagemap::kFileOrShared) == 0) {
+    return Pagemap::pages_with(entries, Pagemap::kSwapped);
   }
-  return swapped;
+  RegionPages unmapped = Pagemap::pages_with(entries, Pagemap::kPresent);
+  std::ranges::transform(unmapped, unmapped.begin(), std::bit_not());
+  return unmapped;
 }
 
 void ProcessMemory::fetch(pid_t process, Range range, uintptr_t fault) {
@@ -101,6 +99,10 @@ void ProcessMemory::fetch(pid_t process, Range range, uintptr_t fault) {
                  std::bind_front(&Fetcher::fetch, fetcher_, process,
                                  range & Range{start, start + kFetchedAtOnce}));
   }
+}
+
+void ProcessMemory::give_up(const FetchedPages& fetched) {
+  fetches_.add(monotonic_now() + kGivenUpAfter, std::bind_front(map_unused, fetched));
 }
 
 }  // namespace spillway::policy

@@ -20,6 +20,7 @@ class ProcessMemory : public Memory {
   // It waits while the process changes its mappings.
   RegionPages swapped_pages(const Fault& near, uintptr_t region_start) override;
   void fetch(pid_t process, Range range, uintptr_t fault) override;
+  void give_up(const FetchedPages& fetched) override;
 
  private:
   struct Fetcher;
