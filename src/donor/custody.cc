@@ -10,21 +10,37 @@ std::optional<Charter::Terms> terms_of(const Slab& slab) {
   return decode<Charter::Terms>(charter.first(std::min(charter.size(), sizeof(Charter::Terms))));
 }
 
+Bytes hosts_of(const Slab& slab) {
+  const Bytes charter = slab.header.charter;
+  return charter.first(charter.size() - sizeof(Signature)).subspan(sizeof(Charter::Terms));
+}
+
 // Holders pass each other places in the list, and a volume must look wherever a copy may be.
 bool extends(const Charter& later, const Charter& earlier) {
   return later.is_for_same_stripe(earlier) && later.terms.custody == earlier.terms.custody &&
          std::ranges::mismatch(earlier.hosts, later.hosts).in1 == earlier.hosts.end();
 }
 
-bool is_first_of_its_seat(const Charter& charter, HostIndex host) {
-  const uint8_t seat = charter.hosts[host].seat;
-  return std::ranges::find(charter.hosts, seat, &CharterHost::seat) == charter.hosts.begin() + host;
+HostMask first_holders_of(const Charter& charter) {
+  HostMask first = 0;
+  for (const CharterHost& host : charter.hosts) {
+    first |= bit(std::ranges::find(charter.hosts, host.seat, &CharterHost::seat) -
+                 charter.hosts.begin());
+  }
+  return first;
 }
 
 }  // namespace
 
 std::optional<Charter> charter_of(const Slab& slab) {
   return Charter::from(slab.header.charter);
+}
+
+CharterHost host_of(const Slab& slab, HostIndex host) {
+  const Bytes hosts = hosts_of(slab);
+  CHECK(host < hosts.size() / sizeof(CharterHost));
+  return decode<CharterHost>(hosts.subspan(host * sizeof(CharterHost), sizeof(CharterHost)))
+      .value();
 }
 
 CopyNotes notes_of(const Slab& slab) {
@@ -82,18 +98,22 @@ Result<Outcome> take_charter(Ledger& ledger, Slab& slab, const Charter& charter)
   }
   const bool is_handover = gives_custody && !is_in_holders_custody(slab);
   const bool has_lost_its_header = slab.header.clock == kLostClock;
-  // An heir's slab must be fetched. While still blank it would pass for a copy.
-  if (is_handover ? !is_first_of_its_seat(charter, own) && !has_lost_its_header
-                  : is_in_holders_custody(slab) && !extends(charter, *charter_of(slab))) {
+  if (is_in_holders_custody(slab) && !extends(charter, *charter_of(slab))) {
     return Outcome::kReadOnly;
   }
-  if (is_handover && slab.header.state == SlabState::kFilling) {
+  // An heir's slab must be fetched. While still blank it would pass for a copy.
+  if (is_handover && (slab.header.state == SlabState::kFilling ||
+                      ((first_holders_of(charter) & bit(own)) == 0 && !has_lost_its_header))) {
     return Outcome::kReadOnly;
   }
   ledger.change_header(slab, [&](SlabHeader& header) {
     header.charter = charter.to_bytes();
-    // It may have been sealed, and may lack writes.
-    header.state = is_handover && has_lost_its_header ? SlabState::kBad : header.state;
+    if (is_handover) {
+      header.notes = concatenate({bytes_of(
+          CopyNotes{.holders = static_cast<HostMask>(first_holders_of(charter) & ~bit(own))})});
+      // It may have been sealed, and may lack writes.
+      header.state = has_lost_its_header ? SlabState::kBad : header.state;
+    }
   });
   return Outcome::kOk;
 }
@@ -121,13 +141,18 @@ void seal(Ledger& ledger, Slab& slab) {
   }
 }
 
-void note_holder(Ledger& ledger, Slab& slab, const CharterHost& holder) {
+void note_holders(Ledger& ledger, Slab& slab, HostMask added, HostMask removed) {
   CopyNotes notes = notes_of(slab);
-  const HostMask added = bit(charter_of(slab)->find(holder.token, holder.slab));
-  if ((std::exchange(notes.holders, notes.holders | added) & added) == 0) {
+  const HostMask holders =
+      (notes.holders | added) & ~removed & low_bits(hosts_of(slab).size() / sizeof(CharterHost));
+  if (std::exchange(notes.holders, holders) != holders) {
     ledger.change_header(
         slab, [&](SlabHeader& header) { header.notes = concatenate({bytes_of(notes)}); });
   }
+}
+
+void note_holder(Ledger& ledger, Slab& slab, const CharterHost& holder) {
+  note_holders(ledger, slab, bit(charter_of(slab)->find(holder.token, holder.slab)), 0);
 }
 
 void disown_forgeries(Ledger& ledger, Tenant& tenant, const PublicKey& key) {

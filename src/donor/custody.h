@@ -18,6 +18,8 @@ struct CopyNotes {
 };
 
 std::optional<Charter> charter_of(const Slab& slab);
+// The same as its charter's host at that place, but quicker.
+CharterHost host_of(const Slab& slab, HostIndex host);
 CopyNotes notes_of(const Slab& slab);
 // Whether its charter has Custody::kHolders.
 bool is_in_holders_custody(const Slab& slab);
@@ -36,9 +38,12 @@ Slab* find_claimed(Ledger& ledger, SlabId id, const PeerClaim& claim);
 
 // For a kCharter. Fails if the charter is not for this slab.
 Result<Outcome> take_charter(Ledger& ledger, Slab& slab, const Charter& charter);
+// For Mark::kChecked and Mark::kBad.
 void take_mark(Ledger& ledger, Slab& slab, Mark mark);
 // If it is in its holders' custody, it takes no write ever again. Its volume is told.
 void seal(Ledger& ledger, Slab& slab);
+// Changes CopyNotes::holders, but for places that are beyond the charter's end.
+void note_holders(Ledger& ledger, Slab& slab, HostMask added, HostMask removed);
 void note_holder(Ledger& ledger, Slab& slab, const CharterHost& holder);
 
 // For an owner that has proved its token. Anybody can sign a charter with a key of their own and

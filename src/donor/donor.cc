@@ -6,6 +6,7 @@
 #include <set>
 
 #include "donor/disk_floor.h"
+#include "donor/cut_off_saver.h"
 #include "donor/fair_share.h"
 #include "donor/forgetting.h"
 #include "donor/ledger.h"
@@ -45,7 +46,7 @@ class LeasingDonor final : public Donor, private Session::Host {
         writes_(
             std::make_unique<WriteToMemory>(ledger_, [this] { reclaimer_.review_standings(); })),
         peers_(ledger_, *writes_, key_),
-        reclaimer_(ledger_),
+        reclaimer_(ledger_, peers_.leaver),
         fair_share_(ledger_),
         tick_timer_(clock_.new_timer([this] { tick(); })),
         parking_timer_(clock_.new_timer([this] { park_what_is_due(); })),
@@ -223,6 +224,7 @@ class LeasingDonor final : public Donor, private Session::Host {
     if (tenant.owner == &session && std::exchange(tenant.expired, false)) {
       spdlog::info("{} is back", tenant.name);
       for (auto& [id, slab] : tenant.slabs) {
+        Leaver::stop(slab, Departure::Purpose::kSurplus);
         if (slab.standing != Standing::kRecalled) {
           ledger_.stop_parking(slab);
         }
@@ -262,6 +264,8 @@ class LeasingDonor final : public Donor, private Session::Host {
     ledger_.quotas().recount(ledger_.tenants());
     fair_share_.review(kTick);
     disk_floor_.review();
+    cut_off_saver_.review();
+    peers_.leaver.keep_links();
     if (stopping_) {
       parking_timer_->set_soon();
     }
@@ -299,6 +303,7 @@ class LeasingDonor final : public Donor, private Session::Host {
           "off; check its host",
           tenant.name, held);
       ++ledger_.stats().leases_expired;
+      peers_.leaver.leave_first_seats(tenant);
     }
     ask_whose(ledger_, peers_.links, tenant);
     parking_timer_->set_soon();
@@ -316,7 +321,9 @@ class LeasingDonor final : public Donor, private Session::Host {
         if (tenant.is_death_attested || (stopping_ && slab.unsaved_bytes != 0)) {
           ledger_.find_disk_for(slab);
         }
-        if (slab.is_writable() && ledger_.can_park(slab)) {
+        const bool may_yet_leave =
+            slab.departure && clock_.now() < slab.departure->started_at + kTick / 2;
+        if (slab.is_writable() && ledger_.can_park(slab) && !may_yet_leave) {
           ledger_.park(slab);
         }
       }
@@ -336,6 +343,7 @@ class LeasingDonor final : public Donor, private Session::Host {
   Reclaimer reclaimer_;
   FairShare fair_share_;
   DiskFloor disk_floor_{ledger_, [this] { reclaimer_.review_standings(); }};
+  CutOffSaver cut_off_saver_{ledger_};
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;
   std::map<uint64_t, Duration> strangers_;  // The ages of the sessions not yet admitted.
   std::set<uint64_t> awaiting_admission_;   // Those of them whose Hello has come.

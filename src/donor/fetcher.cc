@@ -67,7 +67,8 @@ void Fetcher::order(Tenant& tenant, const Charter& charter, const FetchOrder& or
     if (running != fetches_.end()) {
       return (*running)->add_listener(std::move(done));
     }
-    return done(is_sound(*slab) ? Outcome::kOk : Outcome::kReadOnly, notes_of(*slab).doubts);
+    return done(is_sound(*slab) && !slab->departure ? Outcome::kOk : Outcome::kReadOnly,
+                notes_of(*slab).doubts);
   }
   if (const Outcome outcome = make_room(tenant, charter, order); outcome != Outcome::kOk) {
     return done(outcome, {});

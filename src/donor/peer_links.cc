@@ -196,8 +196,10 @@ void PeerLinks::send(const Address& peer, Request request) {
   link_to(peer).send(std::move(request));
 }
 
-void PeerLinks::keep(const Address& peer) {
-  link_to(peer);
+void PeerLinks::keep(const Address& peer, bool may_call) {
+  if (may_call || links_.contains(peer)) {
+    link_to(peer);
+  }
 }
 
 bool PeerLinks::has_key(const Address& peer, const Digest& key) const {

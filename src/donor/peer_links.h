@@ -34,8 +34,9 @@ class PeerLinks {
   ~PeerLinks();
 
   void send(const Address& peer, Request request);
-  // Keeps the link up for a while longer, so that a request will wait for no handshake.
-  void keep(const Address& peer);
+  // Keeps the link up for a while longer, so that a request will wait for no handshake. If there
+  // is none, it makes one if it may call.
+  void keep(const Address& peer, bool may_call);
 
   // Whether the donor that answers at this address has proved that key.
   bool has_key(const Address& peer, const Digest& key) const;

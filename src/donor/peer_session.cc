@@ -46,6 +46,9 @@ Status PeerSession::serve(const Header& request, Bytes body) {
     with_slab(request, piece->claim, [=, this](Slab&) { pieces_.add(request, *piece); });
   } else if (const auto claim = decode<PeerClaim>(body); kind == Kind::kBeginCopy && claim) {
     with_slab(request, *claim, [=, this](Slab& slab) { begin_copy(request, slab, claim->sender); });
+  } else if (const auto question = decode<Question>(body); kind == Kind::kAsk && question) {
+    with_slab(request, question->claim,
+              [=, this](Slab& slab) { answer(request, slab, *question); });
   } else if (const auto whose = decode<WhoseQuestion>(body); kind == Kind::kWhose && whose) {
     answer_whose(request, *whose);
   } else if (const auto order = parse_fetch(body, request.slab, /*owner=*/nullptr);
@@ -107,6 +110,12 @@ void PeerSession::begin_copy(const Header& request, Slab& slab, const CharterHos
   // A write that waits for the disk is in the slab, and may yet be acknowledged.
   state.end = peers_.writes.holds_write_to(slab) ? slab.size : state.end;
   reply(request, Outcome::kOk, bytes_of(state));
+}
+
+void PeerSession::answer(const Header& request, Slab& slab, const Question& question) {
+  Holding holding;
+  const Outcome outcome = peers_.leaver.answer(slab, question, holding);
+  reply(request, outcome, bytes_of(holding));
 }
 
 void PeerSession::fetch(const Header& request, const ParsedFetch& parsed) {

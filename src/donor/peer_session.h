@@ -36,6 +36,7 @@ class PeerSession {
   void resume();
   void with_slab(const Header& request, const PeerClaim& claim, std::function<void(Slab&)> work);
   void begin_copy(const Header& request, Slab& slab, const CharterHost& heir);
+  void answer(const Header& request, Slab& slab, const Question& question);
   void fetch(const Header& request, const ParsedFetch& parsed);
   Tenant* tenant_for(const ParsedFetch& parsed);
   void answer_whose(const Header& request, const WhoseQuestion& question);

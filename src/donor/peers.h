@@ -1,6 +1,7 @@
 #pragma once
 
 #include "donor/fetcher.h"
+#include "donor/leaver.h"
 #include "donor/peer_links.h"
 #include "donor/piece_server.h"
 
@@ -9,12 +10,17 @@ namespace spillway {
 // The parts of a donor that deal with other donors.
 struct Peers {
   Peers(Ledger& ledger, WritePolicy& policy, const KeyPair& key)
-      : writes(policy), links(ledger, key), pieces(ledger), fetcher(ledger, writes, links) {}
+      : writes(policy),
+        links(ledger, key),
+        pieces(ledger),
+        fetcher(ledger, writes, links),
+        leaver(ledger, links) {}
 
   WritePolicy& writes;
   PeerLinks links;
   PieceServer pieces;
   Fetcher fetcher;
+  Leaver leaver;
 };
 
 // Checking or making a signature takes as long as a handshake, and shares its allowance.

@@ -34,8 +34,11 @@ bool is_colder(const Slab* a, const Slab* b) {
 
 }  // namespace
 
-Reclaimer::Reclaimer(Ledger& ledger)
-    : ledger_(ledger), clock_(ledger.env().clock), timer_(clock_.new_timer([this] { step(); })) {}
+Reclaimer::Reclaimer(Ledger& ledger, Leaver& leaver)
+    : ledger_(ledger),
+      leaver_(leaver),
+      clock_(ledger.env().clock),
+      timer_(clock_.new_timer([this] { step(); })) {}
 
 void Reclaimer::reclaim(uint64_t bytes, Done done) {
   uint64_t lent = ledger_.stats().lent_bytes - overdue_bytes();
@@ -78,6 +81,7 @@ void Reclaimer::step() {
     Request& oldest = requests_.front();
     if (now >= oldest.deadline) {
       seize_saved_slabs(oldest.target);
+      drop_on_one_yes(ledger_, leaver_, oldest.target);
     } else if (ledger_.stats().lent_bytes > oldest.target) {
       advance(now);
       timer_->set(now + kStep);
@@ -95,6 +99,13 @@ void Reclaimer::step() {
   ledger_.set_reclaiming(false);
 }
 
+Haste Reclaimer::haste(Instant now) const {
+  if (now >= requests_.front().deadline - kLastCall) {
+    return Haste::kLastCall;
+  }
+  return now >= requests_.front().start + kAskingTime ? Haste::kRacing : Haste::kAsking;
+}
+
 Reclaimer::Triage Reclaimer::triage(Instant now) {
   const auto is_overdue = [now](const auto& entry) {
     return is_unanswered(entry.second) && now >= entry.second.recalled_at + kAnswerTime;
@@ -103,7 +114,7 @@ Reclaimer::Triage Reclaimer::triage(Instant now) {
   for (auto& [token, tenant] : ledger_.tenants()) {
     const bool silent = tenant.owner == nullptr || std::ranges::any_of(tenant.slabs, is_overdue);
     for (auto& [id, slab] : tenant.slabs) {
-      if (!slab.is_writable()) {
+      if (!slab.is_writable() || leaves_by_ticket(slab)) {
         continue;
       }
       if (slab.kept) {
@@ -121,9 +132,11 @@ Reclaimer::Triage Reclaimer::triage(Instant now) {
 }
 
 void Reclaimer::advance(Instant now) {
+  const uint64_t target = requests_.back().target;
+  const uint64_t departing = advance_departures(ledger_, leaver_, target, haste(now));
   Triage found = triage(now);
   const uint64_t size = ledger_.options().slab_size;
-  const uint64_t excess = ledger_.stats().lent_bytes - requests_.back().target;
+  const uint64_t excess = minus_or_zero(ledger_.stats().lent_bytes, target + departing);
   const size_t unasked = minus_or_zero(excess / size, found.awaited.size() + found.spare.size());
   size_t needed = minus_or_zero(unasked, ledger_.parking_bytes() / size);
 
@@ -145,7 +158,7 @@ void Reclaimer::advance(Instant now) {
   park_some(std::move(found.kept), needed, now);
   park_some(std::move(found.silent), needed, now);
   size_t uncovered =
-      minus_or_zero(ledger_.stats().lent_bytes, requests_.back().target + ledger_.parking_bytes()) /
+      minus_or_zero(ledger_.stats().lent_bytes, target + departing + ledger_.parking_bytes()) /
       size;
   park_some(std::move(found.spare), uncovered, now);
   if (found.askable.empty()) {
@@ -222,7 +235,10 @@ void Reclaimer::seize_saved_slabs(uint64_t target) {
 
 // Any slab will do by now, so all are recalled, and the first to be saved or released count.
 void Reclaimer::pursue_overdue(Instant now) {
-  seize_saved_slabs(ledger_.stats().lent_bytes - overdue_bytes());
+  const uint64_t target = ledger_.stats().lent_bytes - overdue_bytes();
+  seize_saved_slabs(target);
+  drop_on_one_yes(ledger_, leaver_, target);
+  advance_departures(ledger_, leaver_, target, Haste::kLastCall);
   std::vector<Slab*> writable;
   ledger_.for_each_slab([&](Slab& slab) {
     if (slab.memory) {
@@ -281,6 +297,7 @@ void Reclaimer::review_standings() {
   }
   const bool leave = draining_ || !ledger_.disk_is_fit();
   ledger_.for_each_slab([&](Slab& slab) {
+    Leaver::stop(slab, Departure::Purpose::kReclaim);
     if (slab.memory) {
       if (!slab.tenant.expired) {
         ledger_.stop_parking(slab);

@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "donor/ledger.h"
+#include "donor/departures.h"
 
 namespace spillway {
 
@@ -18,6 +18,8 @@ namespace spillway {
 //      pages out of recalled slabs and release them. With no others to recall, an idle disk starts
 //      on slabs whose answer may yet come.
 //
+// Unsaved slabs in their holders' custody are not recalled, and go first: see departures.h.
+//
 // A donor that writes through has nothing to save first. If another's disk cannot save in time what
 // is unsaved, or there is none, the reclaim is late: it reports so at the deadline, and goes on
 // until the rest has been saved or moved. It is late too if the system is slow to take the memory.
@@ -25,7 +27,7 @@ class Reclaimer {
  public:
   using Done = std::function<void(const ReclaimReport&)>;
 
-  explicit Reclaimer(Ledger& ledger);
+  Reclaimer(Ledger& ledger, Leaver& leaver);
 
   void reclaim(uint64_t bytes, Done done);
   // What late reclaims still wait for.
@@ -56,6 +58,7 @@ class Reclaimer {
   };
 
   void step();
+  Haste haste(Instant now) const;
   Triage triage(Instant now);
   void advance(Instant now);
   size_t how_many_to_ask(const Triage& found, size_t unasked, size_t needed, Instant now) const;
@@ -68,6 +71,7 @@ class Reclaimer {
   void report_return(Request& request);
 
   Ledger& ledger_;
+  Leaver& leaver_;
   Clock& clock_;
   std::deque<Request> requests_;         // Oldest first, so their targets fall.
   std::optional<uint64_t> late_target_;  // Of the last request that ended with memory overdue.

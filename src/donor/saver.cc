@@ -1,6 +1,7 @@
 #include "donor/saver.h"
 
 #include "base/bits.h"
+#include "donor/custody.h"
 
 namespace spillway {
 namespace {
@@ -146,6 +147,8 @@ void Saver::recount(Slab& slab) {
   }
   const uint64_t unsaved = dirty_bytes + slab.saving_bytes;
   unsaved_bytes_ += unsaved - std::exchange(slab.unsaved_bytes, unsaved);
+  const uint64_t unlimited = is_in_holders_custody(slab) ? unsaved : 0;
+  unlimited_bytes_ += unlimited - std::exchange(slab.unlimited_bytes, unlimited);
 }
 
 }  // namespace spillway

@@ -33,6 +33,9 @@ class Saver {
   // The slabs with dirty blocks, the longest unwritten first.
   const std::list<Slab*>& queue() const { return queue_; }
   uint64_t unsaved_bytes() const { return unsaved_bytes_; }
+  // The part of that which is in its holders' custody, and so counts toward no limit.
+  uint64_t unlimited_bytes() const { return unlimited_bytes_; }
+  uint64_t limited_bytes() const { return unsaved_bytes_ - unlimited_bytes_; }
   size_t saves_in_flight() const { return saves_in_flight_; }
   uint64_t bytes_ever_saved() const { return bytes_ever_saved_; }
 
@@ -54,6 +57,7 @@ class Saver {
 
   std::list<Slab*> queue_;
   uint64_t unsaved_bytes_ = 0;
+  uint64_t unlimited_bytes_ = 0;
   size_t saves_in_flight_ = 0;
   uint64_t bytes_ever_saved_ = 0;
 };

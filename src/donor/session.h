@@ -76,6 +76,7 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   Status serve(const Header& request, Bytes body);
   Status serve_owner(const Header& request, Bytes body);
   Status serve_custody(const Header& request, Bytes body);
+  Outcome obey(Slab& slab, Mark mark);
   Status serve_witness(const Header& request, Bytes body);
   void hear_witness(const Header& request);
   Status take_release(const Header& request, Bytes body);

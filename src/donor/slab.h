@@ -11,6 +11,7 @@
 
 namespace spillway {
 
+struct Departure;
 struct Tenant;
 
 // Bit i stands for the i-th of the blocks of a slab.
@@ -40,14 +41,17 @@ struct Slab {
   BlockMask dirty = 0;            // Written since they last set out for the disk.
   std::vector<bool> dirty_pages;  // The same, more exactly. Empty unless its disk gathers.
   uint32_t dirty_page_count = 0;
-  uint64_t saving_bytes = 0;   // On their way there.
-  uint64_t unsaved_bytes = 0;  // What the disk has yet to write for it, those included.
+  uint64_t saving_bytes = 0;     // On their way there.
+  uint64_t unsaved_bytes = 0;    // What the disk has yet to write for it, those included.
+  uint64_t unlimited_bytes = 0;  // The same, if it is in its holders' custody.
   std::optional<std::list<Slab*>::iterator> place_in_queue;  // While any block is dirty.
 
   // For the Reclaimer.
   Instant recalled_at{};
   bool kept = false;   // The volume answered the recall: it holds pages.
   bool spare = false;  // And they have enough other copies.
+  // For the Leaver: while it has a ticket.
+  std::shared_ptr<Departure> departure;
   // For FairShare: how long since it was asked to leave.
   std::optional<Duration> ousted_for;
   // For the Unparker: the disk has failed to read it, and is not asked again before this.

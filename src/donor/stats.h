@@ -41,8 +41,10 @@ struct DonorStats {
   uint64_t delayed_writes = 0;  // Held up by a disk that had fallen behind.
   uint64_t leases_granted = 0;
   uint64_t leases_refused = 0;
-  uint64_t leases_expired = 0;  // Counts volumes.
-  uint64_t slabs_ousted = 0;    // Asked of volumes that had more than their share.
+  uint64_t leases_expired = 0;     // Counts volumes.
+  uint64_t slabs_ousted = 0;       // Asked of volumes that had more than their share.
+  uint64_t slabs_left = 0;         // Dropped because other holders had promised to stay.
+  uint64_t slabs_left_to_one = 0;  // Those for which only one rack had.
   uint64_t reclaims = 0;
   uint64_t late_reclaims = 0;
   uint64_t reclaimed_bytes = 0;

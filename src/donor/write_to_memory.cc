@@ -1,5 +1,7 @@
 #include "donor/write_to_memory.h"
 
+#include "donor/custody.h"
+
 namespace spillway {
 namespace {
 
@@ -31,14 +33,14 @@ std::optional<Outcome> WriteToMemory::submit(Writer& writer, Tenant& tenant, con
 bool WriteToMemory::may_stay_unsaved(const Slab& slab, std::span<const Extent> extents) const {
   const DonorOptions& options = ledger_.options();
   const Saver& saver = ledger_.saver();
-  return !options.has_disk ||
+  return !options.has_disk || is_in_holders_custody(slab) ||
          (options.unsaved_limit != 0 &&
-          saver.unsaved_bytes() + saver.most_added_by(slab, extents) <= options.unsaved_limit);
+          saver.limited_bytes() + saver.most_added_by(slab, extents) <= options.unsaved_limit);
 }
 
 bool WriteToMemory::is_near_limit() const {
   return ledger_.options().has_disk &&
-         ledger_.saver().unsaved_bytes() > ledger_.options().unsaved_limit / 4 * 3;
+         ledger_.saver().limited_bytes() > ledger_.options().unsaved_limit / 4 * 3;
 }
 
 void WriteToMemory::wake() {
@@ -68,7 +70,9 @@ void WriteToMemory::add_to(DonorStats& stats) const {
   through_.add_to(stats);
   stats.saved_bytes += ledger_.saver().bytes_ever_saved();
   stats.unsaved_bytes = ledger_.saver().unsaved_bytes();
-  stats.unsaved_limit_bytes = ledger_.options().has_disk ? ledger_.options().unsaved_limit : 0;
+  stats.unsaved_limit_bytes = ledger_.options().has_disk ? ledger_.options().unsaved_limit +
+                                                               ledger_.saver().unlimited_bytes()
+                                                         : 0;
 }
 
 }  // namespace spillway

@@ -7,6 +7,7 @@ namespace spillway {
 // Acknowledges from memory the writes that need not wait for this donor's disk, and has the rest
 // written through. A write need not wait if:
 //
+//   - its slab is in its holders' custody, and so can leave without the disk; or
 //   - it keeps what is unsaved within DonorOptions::unsaved_limit; or
 //   - this donor has no disk.
 //

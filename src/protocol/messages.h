@@ -47,7 +47,7 @@ enum class Kind : uint8_t {
   kBeginCopy,  // Has a PeerClaim. The reply has a CopyState, as have the next two's.
   kPull,       // Has a PieceRequest. The reply's payload is its bytes.
   kVouch,      // Has a PieceRequest.
-  kAsk,        // Has a Question. kOk means that the host will keep its copy.
+  kAsk,        // Has a Question. The reply has a Holding, and kOk means yes.
   kWhose,      // Has a WhoseQuestion. The reply has a WhoseAnswer.
 
   // From the donor.

@@ -44,6 +44,7 @@ struct Doubts {
 enum class Mark : uint8_t {
   kChecked,  // The volume has found every live page in the doubtful parts right.
   kBad,      // It has spoilt a page, so no other holder may count on it or copy it.
+  kLeave,    // It is not needed. It goes if two racks promise to stay within 10 s.
 };
 
 // How a peer names a slab, whose id is in the header, and itself. The body of each request of a
@@ -76,6 +77,15 @@ constexpr uint32_t kPieceSize = 64 * kKiB;
 struct Question {
   PeerClaim claim;
   uint64_t ticket;
+};
+
+// How good a source a holder would make, from worst to best.
+enum class Fitness : uint32_t { kNone, kDoubtful, kParked, kLeaving, kStaying };
+
+// The body of its reply. It is a hint: only the outcome is a promise.
+struct Holding {
+  HostMask holders = 0;  // The others that it knows of.
+  Fitness fitness = Fitness::kNone;
 };
 
 // The body of a kWhose.
