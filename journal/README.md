@@ -95,6 +95,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [freeing-slabs](freeing-slabs.md) | What bounds the return of slabs, and which memory can outlast an agent. |
 | [donor-to-donor](donor-to-donor.md) | The design for three copies in memory, and how fast a donor can send and checksum slabs. |
 | [keys](keys.md) | Ranges of protocol versions, and keys for volumes and hosts. |
+| [peers](peers.md) | How donors copy slabs and leave stripes, where that differs from the design, and the referee. |
 | [lasting-state](lasting-state.md) | Reviving a volume whose process was killed. |
 | [swap-fence](swap-fence.md) | Keeping swap from all that is not opted in, and turning it off with the service. |
 | [host-out-of-memory](host-out-of-memory.md) | A kill in place of a hang, also under a flood of unread sockets. |

@@ -1,6 +1,6 @@
 # Three copies in memory, and donors that copy slabs to each other
 
-This design is not built. Its figures come from a model with an ideal scheduler, and are best cases; only those in the first section are measured.
+[The donors' side](peers.md) of this design is built. Its figures come from a model with an ideal scheduler, and are best cases; only those in the first section are measured.
 
 **The problem.** Every page-out waits for two donors' disks. At the target's rates that is 26 TB a host a day, twice the wear of local swap, and disks of 250 MiB/s halve paging.
 And every repair passes through the borrower, so a lost rack takes 13 s.

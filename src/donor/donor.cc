@@ -5,8 +5,8 @@
 #include <map>
 #include <set>
 
-#include "donor/disk_floor.h"
 #include "donor/cut_off_saver.h"
+#include "donor/disk_floor.h"
 #include "donor/fair_share.h"
 #include "donor/forgetting.h"
 #include "donor/ledger.h"

@@ -115,7 +115,9 @@ void Fetch::advance() {
   }
   while (next_ < end_ && std::max(pulls_, comparisons_.size()) < kMaxPulls &&
          writes_held_ < kMaxPiecesUnsaved) {
-    const Extent piece{next_, std::min(kPieceSize, charter_.terms.slab_size - next_)};
+    // Large pieces cost the source less, and hold up its page-ins for longer.
+    const uint32_t most = order_.need == Need::kSpareCopy ? kPieceSize : kMaxPayloadSize;
+    const Extent piece{next_, std::min(most, charter_.terms.slab_size - next_)};
     request_piece(piece);
     next_ = piece.end();
   }

@@ -28,6 +28,10 @@ class Fetch final : public std::enable_shared_from_this<Fetch>, private WritePol
   // Null once it has been released.
   Slab* slab() const { return while_in_memory_.expired() ? nullptr : &slab_; }
   Need need() const { return order_.need; }
+  // False if it was as great already.
+  bool raise_need(Need need) {
+    return std::exchange(order_.need, std::min(order_.need, need)) > need;
+  }
   const Address& source() const { return charter_.hosts[order_.source].address; }
   void add_listener(Done done);
 

@@ -65,7 +65,13 @@ void Fetcher::order(Tenant& tenant, const Charter& charter, const FetchOrder& or
   if (const Slab* const slab = tenant.find(id); slab != nullptr && is_copy_for(*slab, charter)) {
     const auto running = std::ranges::find(fetches_, slab, &Fetch::slab);
     if (running != fetches_.end()) {
-      return (*running)->add_listener(std::move(done));
+      (*running)->add_listener(std::move(done));
+      if ((*running)->raise_need(order.need)) {
+        fetches_.sort(
+            [](const auto& one, const auto& other) { return one->need() < other->need(); });
+        change_timer_->set_soon();
+      }
+      return;
     }
     return done(is_sound(*slab) && !slab->departure ? Outcome::kOk : Outcome::kReadOnly,
                 notes_of(*slab).doubts);

@@ -124,16 +124,16 @@ void Leaver::leave_first_seats(Tenant& tenant) {
   }
 }
 
-Outcome Leaver::answer(Slab& slab, const Question& question, Holding& holding) {
-  holding = {notes_of(slab).holders, Fitness::kNone};
+Outcome Leaver::answer(Slab& slab, const Question& question, HolderHints& hints) {
+  hints = {notes_of(slab).holders, Fitness::kNone};
   if (!is_in_holders_custody(slab)) {
     return Outcome::kReadOnly;
   }
   if (is_sound(slab)) {
-    holding.fitness = !is_trusted(slab) ? Fitness::kDoubtful
-                      : slab.departure  ? Fitness::kLeaving
-                      : slab.memory     ? Fitness::kStaying
-                                        : Fitness::kParked;
+    hints.fitness = !is_trusted(slab) ? Fitness::kDoubtful
+                    : slab.departure  ? Fitness::kLeaving
+                    : slab.memory     ? Fitness::kStaying
+                                      : Fitness::kParked;
   }
   // The charter may have grown since this slab drew its ticket.
   if (slab.departure) {
@@ -215,10 +215,10 @@ void Leaver::ask(Departure& departure, HostMask hosts) {
 
 void Leaver::hear(Departure& departure, HostIndex host, Outcome outcome, Bytes body) {
   Slab& slab = departure.slab;
-  const Holding holding = decode<Holding>(body).value_or(Holding{});
+  const HolderHints hints = decode<HolderHints>(body).value_or(HolderHints{});
   departure.awaited &= ~bit(host);
   departure.yes |= outcome == Outcome::kOk ? bit(host) : 0;
-  departure.view->fitness[host] = std::min(holding.fitness, Fitness::kStaying);
+  departure.view->fitness[host] = std::min(hints.fitness, Fitness::kStaying);
   if (departure.purpose == Departure::Purpose::kSurplus &&
       departure.racks_staying() >= kRacksToStay) {
     return drop(slab);
@@ -228,7 +228,7 @@ void Leaver::hear(Departure& departure, HostIndex host, Outcome outcome, Bytes b
     note_holders(ledger_, slab, 0, bit(host));
   } else if (outcome != Outcome::kUnanswered) {
     const HostMask news =
-        holding.holders & ~(notes_of(slab).holders | departure.absent | bit(departure.view->own));
+        hints.holders & ~(notes_of(slab).holders | departure.absent | bit(departure.view->own));
     note_holders(ledger_, slab, news | bit(host), 0);
     ask(departure, departure.racks_staying() < kRacksToStay ? news & ~bit(host) : 0);
   }

@@ -62,7 +62,7 @@ class Leaver {
   void leave_first_seats(Tenant& tenant);
 
   // For a kAsk, from a host that the slab's charter names.
-  Outcome answer(Slab& slab, const Question& question, Holding& holding);
+  Outcome answer(Slab& slab, const Question& question, HolderHints& hints);
   // Call it every second, so that a reclaim waits for no handshake with other holders.
   void keep_links();
 

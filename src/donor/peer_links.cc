@@ -12,6 +12,7 @@ constexpr Duration kLinkStep = 250ms;
 constexpr Duration kUnusedLinkLasts = 1min;
 // A peer that answers pings could otherwise sit on requests for ever.
 constexpr Duration kLongestStall = 30s;
+constexpr Duration kRestAfterFailure = 10s;
 constexpr size_t kMaxPeerLinks = 4096;
 constexpr Duration kLinkLogInterval = 10s;
 
@@ -37,7 +38,7 @@ class PeerLinks::Link final : private Call::Caller {
   bool has_key(const Digest& key) const { return is_up() && call_->donor_key() == key; }
 
   void send(Request request) {
-    request.header.request = ++last_id_;
+    request.header.request = last_id_ = last_id_ % UINT32_MAX + 1;
     const Request& queued = requests_.emplace(last_id_, std::move(request)).first->second;
     if (is_up()) {
       transmit(queued);
@@ -107,6 +108,10 @@ class PeerLinks::Link final : private Call::Caller {
       spdlog::warn("cannot reach the donor at {}: {}. Donors must be able to call each other",
                    address_.to_string(), reason);
     }
+    if (links_.failed_at_.size() >= kMaxPeerLinks) {
+      links_.failed_at_.clear();
+    }
+    links_.failed_at_[address_] = now;
     const auto requests = std::move(requests_);
     const auto learners = std::move(learners_);
     links_.links_.erase(Address(address_));
@@ -197,7 +202,10 @@ void PeerLinks::send(const Address& peer, Request request) {
 }
 
 void PeerLinks::keep(const Address& peer, bool may_call) {
-  if (may_call || links_.contains(peer)) {
+  const auto failed = failed_at_.find(peer);
+  const bool is_resting =
+      failed != failed_at_.end() && ledger_.env().clock.now() < failed->second + kRestAfterFailure;
+  if ((may_call && !is_resting) || links_.contains(peer)) {
     link_to(peer);
   }
 }

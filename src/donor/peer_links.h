@@ -53,6 +53,7 @@ class PeerLinks {
   const Ledger& ledger_;
   const KeyPair& key_;
   std::map<Address, std::unique_ptr<Link>> links_;
+  std::map<Address, Instant> failed_at_;  // Of links that keep() should not yet make again.
   Instant logged_at_ = Instant::min();
 };
 

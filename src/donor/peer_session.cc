@@ -7,7 +7,7 @@ namespace {
 
 bool is_well_formed(const PieceRequest& piece) {
   return piece.need <= static_cast<uint64_t>(Need::kSpareCopy) &&
-         piece.extent.offset % kPieceSize == 0 && piece.extent.size <= kPieceSize;
+         piece.extent.size <= kMaxPayloadSize;
 }
 
 }  // namespace
@@ -45,7 +45,8 @@ Status PeerSession::serve(const Header& request, Bytes body) {
              (kind == Kind::kPull || kind == Kind::kVouch) && piece && is_well_formed(*piece)) {
     with_slab(request, piece->claim, [=, this](Slab&) { pieces_.add(request, *piece); });
   } else if (const auto claim = decode<PeerClaim>(body); kind == Kind::kBeginCopy && claim) {
-    with_slab(request, *claim, [=, this](Slab& slab) { begin_copy(request, slab, claim->sender); });
+    with_slab(request, *claim,
+              [=, this](Slab& slab) { serve_as_holder(request, slab, claim->sender); });
   } else if (const auto question = decode<Question>(body); kind == Kind::kAsk && question) {
     with_slab(request, question->claim,
               [=, this](Slab& slab) { answer(request, slab, *question); });
@@ -100,22 +101,21 @@ void PeerSession::with_slab(const Header& request, const PeerClaim& claim,
   }
 }
 
-void PeerSession::begin_copy(const Header& request, Slab& slab, const CharterHost& heir) {
+void PeerSession::serve_as_holder(const Header& request, Slab& slab, const CharterHost& heir) {
   if (!is_sound(slab)) {
     return reply(request, Outcome::kNoSuchSlab);
   }
-  seal(ledger_, slab);
   note_holder(ledger_, slab, heir);
-  CopyState state = copy_state_of(slab);
+  CopyState state = begin_copy(ledger_, slab);
   // A write that waits for the disk is in the slab, and may yet be acknowledged.
   state.end = peers_.writes.holds_write_to(slab) ? slab.size : state.end;
   reply(request, Outcome::kOk, bytes_of(state));
 }
 
 void PeerSession::answer(const Header& request, Slab& slab, const Question& question) {
-  Holding holding;
-  const Outcome outcome = peers_.leaver.answer(slab, question, holding);
-  reply(request, outcome, bytes_of(holding));
+  HolderHints hints;
+  const Outcome outcome = peers_.leaver.answer(slab, question, hints);
+  reply(request, outcome, bytes_of(hints));
 }
 
 void PeerSession::fetch(const Header& request, const ParsedFetch& parsed) {

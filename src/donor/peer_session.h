@@ -35,7 +35,7 @@ class PeerSession {
   void as_host(const Header& request, const Address& sender, std::function<void()> work);
   void resume();
   void with_slab(const Header& request, const PeerClaim& claim, std::function<void(Slab&)> work);
-  void begin_copy(const Header& request, Slab& slab, const CharterHost& heir);
+  void serve_as_holder(const Header& request, Slab& slab, const CharterHost& heir);
   void answer(const Header& request, Slab& slab, const Question& question);
   void fetch(const Header& request, const ParsedFetch& parsed);
   Tenant* tenant_for(const ParsedFetch& parsed);

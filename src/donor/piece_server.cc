@@ -17,10 +17,21 @@ bool may_be_copied(const Slab& slab) {
   return is_sound(slab) && !(slab.header.state == SlabState::kOpen && is_in_holders_custody(slab));
 }
 
-}  // namespace
+bool is_piece_of(const Slab& slab, Extent extent) {
+  const uint64_t end = uint64_t{extent.offset} + extent.size;
+  return extent.size > 0 && extent.offset % kPieceSize == 0 &&
+         (end == slab.size || (end < slab.size && end % kPieceSize == 0));
+}
 
 CopyState copy_state_of(const Slab& slab) {
   return {slab.written_end, is_trusted(slab) ? 1U : 0U};
+}
+
+}  // namespace
+
+CopyState begin_copy(Ledger& ledger, Slab& slab) {
+  seal(ledger, slab);
+  return copy_state_of(slab);
 }
 
 PayloadTagger::Tag checksum_of(const Digest& key, Extent piece, Bytes bytes) {
@@ -97,8 +108,7 @@ void PieceServer::Queue::serve(const Piece& piece) {
   Ledger& ledger = server_.ledger_;
   const Extent extent = piece.request.extent;
   Slab* const slab = find_claimed(ledger, piece.header.slab, piece.request.claim);
-  if (slab == nullptr || !may_be_copied(*slab) || extent.offset >= slab->size ||
-      extent.size != std::min<uint64_t>(kPieceSize, slab->size - extent.offset)) {
+  if (slab == nullptr || !may_be_copied(*slab) || !is_piece_of(*slab, extent)) {
     return answer(piece, Outcome::kNoSuchSlab);
   }
   const CopyState state = copy_state_of(*slab);

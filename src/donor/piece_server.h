@@ -61,8 +61,8 @@ class PieceServer {
   std::unique_ptr<Timer> timer_;
 };
 
-// The body of the reply to a kBeginCopy.
-CopyState copy_state_of(const Slab& slab);
+// For a kBeginCopy, whether the slab is to be the source or the witness.
+CopyState begin_copy(Ledger& ledger, Slab& slab);
 // What a witness and an heir compare.
 PayloadTagger::Tag checksum_of(const Digest& key, Extent piece, Bytes bytes);
 

@@ -58,7 +58,8 @@ void WriteToMemory::save_a_quiet_slab() {
   const Instant now = ledger_.env().clock.now();
   Saver& saver = ledger_.saver();
   // A slab that has outlasted a donor may have found no room on the disk.
-  const auto quietest = std::ranges::find_if(saver.queue(), [](Slab* one) { return !!one->disk; });
+  const auto quietest = std::ranges::find_if(
+      saver.queue(), [](Slab* one) { return one->disk && one->unlimited_bytes == 0; });
   if (saver.saves_in_flight() == 0 && !ledger_.is_reclaiming() && !ledger_.disk_is_failing() &&
       quietest != saver.queue().end() && now >= (*quietest)->written_at + kQuietTime) {
     saver.save(**quietest, ledger_.options().save_size);

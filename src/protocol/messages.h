@@ -47,7 +47,7 @@ enum class Kind : uint8_t {
   kBeginCopy,  // Has a PeerClaim. The reply has a CopyState, as have the next two's.
   kPull,       // Has a PieceRequest. The reply's payload is its bytes.
   kVouch,      // Has a PieceRequest.
-  kAsk,        // Has a Question. The reply has a Holding, and kOk means yes.
+  kAsk,        // Has a Question. The reply has HolderHints, and kOk means yes.
   kWhose,      // Has a WhoseQuestion. The reply has a WhoseAnswer.
 
   // From the donor.
@@ -196,9 +196,14 @@ bool decode_list(Bytes bytes, std::vector<T>& list) {
 }
 
 inline std::vector<std::byte> concatenate(std::initializer_list<Bytes> parts) {
-  std::vector<std::byte> whole;
+  size_t size = 0;
   for (const Bytes part : parts) {
-    whole.insert(whole.end(), part.begin(), part.end());
+    size += part.size();
+  }
+  std::vector<std::byte> whole(size);
+  auto next = whole.begin();
+  for (const Bytes part : parts) {
+    next = std::ranges::copy(part, next).out;
   }
   return whole;
 }

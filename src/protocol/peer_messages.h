@@ -83,7 +83,7 @@ struct Question {
 enum class Fitness : uint32_t { kNone, kDoubtful, kParked, kLeaving, kStaying };
 
 // The body of its reply. It is a hint: only the outcome is a promise.
-struct Holding {
+struct HolderHints {
   HostMask holders = 0;  // The others that it knows of.
   Fitness fitness = Fitness::kNone;
 };

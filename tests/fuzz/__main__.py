@@ -17,6 +17,7 @@ from . import hints
 TARGETS = {
     "volume": (r"src/(volume|protocol)/", 64),
     "donor": (r"src/(donor|protocol)/", 64),
+    "peers": (r"src/(donor|protocol)/", 96),
     "nbd": (r"src/nbd/", 128),
     "control": (r"src/(control/|agent/(control_server|roster))", 384),
     "config": (r"src/agent/(config|settings_reader)", 256),

@@ -17,9 +17,10 @@ from cryptography.hazmat.primitives.poly1305 import Poly1305
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 PING, LEASE, RELEASE, KEEP, WRITE, READ, FAREWELL, UNPARK, LIST_VOLUMES, RELAY_RELEASE = range(1, 11)
+CHARTER, FETCH, MARK, BEGIN_COPY, PULL = range(11, 16)
 WELCOME, NOTICE, REPLY = range(64, 67)
-DONE, NO_ROOM, OUTDATED, NO_SUCH_SLAB = range(4)
-OWNER, WITNESS = 1, 3
+DONE, NO_ROOM, OUTDATED, NO_SUCH_SLAB, READ_ONLY = range(5)
+OWNER, WITNESS, PEER = 1, 3, 4
 ATTESTED = 128
 LISTING, FORGET, UNPARKING = 256, 512, 1024  # Flags of version 5.
 LENT, LEAVING, RECALLED, PARKED = range(4)
@@ -91,10 +92,14 @@ class Line:
             data += more
         return data
 
-    def send(self, kind, slab=0, body=b"", payload=b"", request=0, flags=0):
+    def send(self, *request, **more):
+        self.socket.sendall(self.frame(*request, **more))
+
+    def frame(self, kind, slab=0, body=b"", payload=b"", request=0, flags=0):
+        """The next one to send."""
         body += self._tag("sent", payload)
         header = HEADER.pack(kind, DONE, flags, request, slab, len(body), len(payload))
-        self.socket.sendall(header + self._sign("sent", header + body) + body + payload)
+        return header + self._sign("sent", header + body) + body + payload
 
     def receive(self):
         header, signature = self.take(HEADER.size), self.take(16)
@@ -128,7 +133,8 @@ class Caller(Line):
         self.welcome = self.receive()
         self.donor_key, proof_end = challenge[28:], 256 if version == 5 else 352
         self.host_proof = self.welcome.body[256:proof_end]
-        self.slabs = list(struct.iter_unpack("<II", self.welcome.body[proof_end:]))
+        self.reports = list(struct.iter_unpack("<IHH", self.welcome.body[proof_end:]))
+        self.slabs = [(slab, standing) for slab, standing, _ in self.reports]
 
     def ask(self, *request, **more):
         """The reply. Notices are ignored."""
@@ -146,10 +152,10 @@ class Callee(Line):
     speaks only version 5, unless it is given a host's proof."""
 
     def __init__(self, connection, secret, greeting, slabs=(), name=b"enemy", rack=b"its own rack",
-                 host_proof=b""):
+                 host_proof=b"", key=None):
         super().__init__(connection)
-        key = X25519PrivateKey.generate()
-        versions = b"upto\6\0" if host_proof else b""
+        key = key or X25519PrivateKey.generate()
+        versions = b"upto\7\0" if host_proof else b""
         challenge = greeting + os.urandom(16 - len(versions)) + versions + public_half(key)
         self.socket.sendall(challenge)
         nonce, claim, _ = self.take(16), self.take(CLAIM.size), self.take(32)

@@ -200,6 +200,9 @@ TEST(Fetch, SpareCopiesKeepToTheRateAndLastCopiesPassThem) {
   EXPECT_NEAR(scene.stats(0).copied_out_bytes, 4 * kMiB, 2 * kPieceSize);
   ASSERT_EQ(scene.fetch({.source = 0, .witness = 1, .need = Need::kLastCopy}), Outcome::kOk);
   EXPECT_LT(scene.world.now() - start, 1020ms);
+  // One that is still waiting its turn may become a last copy too.
+  scene.owner.order(kHeir, kStripes, {.source = 0, .witness = 1, .need = Need::kLastCopy});
+  EXPECT_EQ(scene.owner.await(spares.back(), 20ms), Outcome::kOk);
   for (const auto& spare : spares) {
     EXPECT_EQ(scene.owner.await(spare), Outcome::kOk);
   }

@@ -44,7 +44,8 @@ class StripeOwner {
   void fill(uint32_t stripe, size_t copies = 3);
   // None if any read fails.
   std::optional<std::vector<std::byte>> read(size_t donor, uint32_t stripe);
-  // The donor's latest word, after a ping. None if it has no such slab, or does not answer.
+  // The donor's latest welcome or notice, after a ping. None if that has no such slab, or it does
+  // not answer. A lease brings neither, so hang up first to hear of a slab that has not changed.
   std::optional<SlabReport> report(size_t donor, uint32_t stripe);
 
   // Ends all its calls, and so lets its leases run out.

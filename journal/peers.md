@@ -1,0 +1,50 @@
+# Donors that copy slabs and leave stripes
+
+[The design](donor-to-donor.md) has donors repair each other's slabs, and agree by tickets who may drop one. This is how the donors' side was built, and where it differs.
+
+## What was left out, and why that is as safe
+
+| the design has | the code has | because |
+|---|---|---|
+| Hosts named by their keys | Hosts named by address, with the volume's token there | A volume does not call its heirs, so it knows no key of theirs. A copy then lies under the volume's own token, and needs no new way to be read, listed or released. |
+| One connection for each pair | At most one each way | A donor learns who is calling by calling the named address, and comparing the key there with the caller's. Its source address would fail on hosts with several, and [has been abused](bug-814-any-host-could-forget.md). |
+| `find`, with counts of arrivals | The welcome, and notices | A connection that has not broken shows that there was no restart, and a reply that there was no arrival without a notice. |
+| A signed release of a stripe | The owner's ordinary release, and `whose` | A holder that was missed asks when the lease runs out. |
+| Every charter signed, and every copy sealed | Two kinds of custody | While only the volume orders copies, it can stop writing meanwhile, and its connection vouches for the charter. That saves 0.6 ms a stripe, and a repair strands no free rows. |
+| A checksum for each row | One for each piece of 64 KiB | Doubts fit in 32 bytes. A row that differs has the volume check 128 KiB of a 32 MiB slab. |
+| Drains and fair share by ticket | As before, by the volume | They have no deadline, and must not lower the protection. |
+
+Copies cannot stay open once holders may leave. A holder that was only silent would miss later writes, return, and say yes.
+
+## Leaving
+
+A leaver seals its slab, draws a ticket and asks the holders that it knows. With yes from two racks it drops the slab and calls its seat's next heir.
+If it is refused, another slab is tried for 250 ms; then heirs race the disk; at the reclaim's deadline, 1.6 s, one yes is enough. No volume asks for this custody by default.
+
+**The model** is `tests/leaving/leave.pml`. It gained the volume's check of a doubtful copy, and with that a tenth rule: no write may be in flight during the check.
+Otherwise a lying source acknowledges the write after the copy has been marked as trusted without it.
+
+**The referee** plays the same scene on the shipped donors, with restarts, cuts, pauses, and a crash or a liar, and counts good copies in their memory after every event.
+In 60,000 seeds, with 116,000 drops and 65,000 copies, the floor held. Each planted bug breaks it:
+
+| rule taken out | first seed |
+|---|---|
+| Tickets are ordered | 0 |
+| All three acknowledge a write (in the referee, which plays the volume) | 14 |
+| A doubtful copy says yes only to its source | 36 |
+| Only a whole copy says yes | 72 |
+| The clock outlasts the agent | 353 |
+| Answers belong to one ticket | 501 |
+| The source is sealed | 736 |
+| A seal is for good | 1,330 |
+| The witness is sealed | 8,074 |
+
+## Traps that the design did not name
+
+| | so |
+|---|---|
+| A blank slab at an heir, given the charter, would say yes. | Only a seat's first host takes such a charter from the volume. |
+| Anybody can sign a charter with their own key and another's token. The heir would take that key for the volume's, and obey its release. | An owner that names another key has those slabs deleted. |
+| Two donors that each hold a request until the other answers a ping wait for ever. | The welcome settles who is at an address. |
+| A write that waits for the disk lies beyond the written end of its slab, and may yet be acknowledged. | The whole slab is copied then. |
+

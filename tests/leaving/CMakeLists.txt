@@ -1,0 +1,22 @@
+if(NOT TARGET test_support)
+  return()
+endif()
+
+add_library(referee_of_leaving OBJECT referee.cc)
+target_link_libraries(referee_of_leaving PUBLIC test_support)
+use_precompiled_header(referee_of_leaving)
+add_executable(leaving_referee)
+target_link_libraries(leaving_referee PRIVATE referee_of_leaving)
+
+# Each patch takes one rule out. The volume's own rule is in the referee, which plays the volume.
+file(GLOB patches CONFIGURE_DEPENDS planted/*.patch)
+foreach(patch ${patches})
+  get_filename_component(bug ${patch} NAME_WE)
+  planted_bug(bug_${bug} ${patch} test_support)
+  add_executable(leaving_with_${bug} EXCLUDE_FROM_ALL)
+  target_link_libraries(leaving_with_${bug} PRIVATE bug_${bug})
+  if(NOT bug STREQUAL quorum_ack)
+    target_link_libraries(leaving_with_${bug} PRIVATE referee_of_leaving)
+  endif()
+  add_dependencies(planted_bugs leaving_with_${bug})
+endforeach()
