@@ -1,7 +1,7 @@
 """How fast one donor sends slabs to others, and what that costs the reads that it serves meanwhile.
 
 The source has the first of this process's cores to itself. A read is timed from its request to the first
-byte of its reply, at real-time priority, so this needs root.
+byte of its reply. Both run at real-time priority, so this needs root.
 """
 
 import argparse
@@ -24,7 +24,9 @@ from harness.stripes import LAST_COPY, SPARE_COPY, Stripes
 SLAB = 32 * MIB
 STRIPES = range(1, 9)
 SOURCE, WITNESS, HEIRS, SINK = 0, 1, (2, 3), 4
-REPLY_BYTES = 76  # Beside its payload.
+PIECE = 64 * KIB
+UNTAGGED = 2048
+REPLY_BYTES = {0: 76 + PIECE, UNTAGGED: 60 + PIECE}
 
 
 def processor_seconds(pid: int) -> float:
@@ -56,15 +58,15 @@ def call_as_sink(cluster: Cluster, stripes: Stripes, cleanup: contextlib.ExitSta
     return wire.Caller(cluster[SOURCE], stripes.secret, "127.0.0.1", key=key, role=wire.PEER, version=7)
 
 
-def time_pulls(sink: wire.Caller, stripes: Stripes, piece: int, seconds: float) -> str:
+def time_pulls(sink: wire.Caller, stripes: Stripes, flags: int, seconds: float) -> str:
     pulls = itertools.cycle([
-        (stripe, stripes.claim(SINK, SOURCE, stripe) + struct.pack("<IIQ32x", offset, piece, LAST_COPY))
-        for stripe in STRIPES for offset in range(0, SLAB, piece)])
+        (stripe, stripes.claim(SINK, SOURCE, stripe) + struct.pack("<IIQ32x", offset, PIECE, LAST_COPY))
+        for stripe in STRIPES for offset in range(0, SLAB, PIECE)])
     scrap, owed, taken, start = bytearray(4 * MIB), 0, 0, time.monotonic()
     while (is_running := time.monotonic() < start + seconds) or owed:
-        if is_running and owed < 64 * piece:
-            sink.socket.sendall(b"".join(sink.frame(wire.PULL, *next(pulls)) for _ in range(8)))
-            owed += 8 * (REPLY_BYTES + piece)
+        if is_running and owed < 64 * PIECE:
+            sink.socket.sendall(b"".join(sink.frame(wire.PULL, *next(pulls), flags=flags) for _ in range(8)))
+            owed += 8 * REPLY_BYTES[flags]
         size = sink.socket.recv_into(scrap, 0, socket.MSG_TRUNC)
         owed, taken = owed - size, taken + size
     return f"{taken / (time.monotonic() - start) / 1e9:.2f} GB/s"
@@ -103,10 +105,11 @@ def main() -> None:
         os.sched_setaffinity(source.pid, [own])
         for stripe in STRIPES:
             stripes.fill(stripe, (SOURCE, WITNESS))
+        os.sched_setscheduler(source.pid, os.SCHED_FIFO, os.sched_param(1))
         sink = call_as_sink(cluster, stripes, cleanup)
         for _ in range(options.runs):
-            for piece in 64, 256:
-                print(f"to a sink, in pieces of {piece} KiB: {time_pulls(sink, stripes, piece * KIB, options.seconds)}")
+            for name, flags in ("with tags", 0), ("as with a witness", UNTAGGED):
+                print(f"to a sink, {name}: {time_pulls(sink, stripes, flags, options.seconds)}")
         for _ in range(options.runs):
             print(f"calm          {time_reads(stripes.line(SOURCE), options.seconds)}")
             for name, need in ("spare copies", SPARE_COPY), ("last copies", LAST_COPY):

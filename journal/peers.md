@@ -48,3 +48,27 @@ In 60,000 seeds, with 116,000 drops and 65,000 copies, the floor held. Each plan
 | Two donors that each hold a request until the other answers a ping wait for ever. | The welcome settles who is at an address. |
 | A write that waits for the disk lies beyond the written end of its slab, and may yet be acknowledged. | The whole slab is copied then. |
 
+## Speed
+
+`bench/copies.py`, on two cores of a 2.1 GHz Xeon that was very busy with other work; loopback, three runs each. The aims were 2.5 GB/s from one donor, and reads within twice their calm p99.
+
+| GB/s from one source to a sink that discards | runs |
+|---|---|
+| With tags, in pieces of 64 KiB | 2.17, 1.97, 1.86 |
+| The same in pieces of 256 KiB, in turns with those | 2.00, 1.96, 1.87 |
+| With tags, later | 1.68, 1.59, 1.60 |
+| **Without tags,** in turns with those | 2.31, 2.57, 2.16 |
+
+Larger pieces gained nothing, against the guess, and were dropped. The tag was 30% of the source's time, and repeats what the witness's checksum shows, so a piece has one only without a witness or when it is pulled again.
+That checksum is worth nothing if the source or the network learns its key. The first version sent the key in the clear; it is now masked.
+
+Sending in place would save another quarter, by the profile. It was not built: the kernel would keep those pages through a reclaim, for as long as a slow heir likes.
+
+| the source's reads, p99 in µs | runs |
+|---|---|
+| calm | 228, 283, 222 |
+| while it sends spare copies | 274, 537, 203 |
+| while it sends last copies | 316, 225, 487 |
+
+The source serves one piece for each turn of its loop, so a read waits for one at most. But both heirs and the witness shared one core, and drew only 0.4 to 0.9 GB/s, and the calm figure is mostly the wake-up of an idle donor.
+At ordinary priority, beside compilers on its core, the p99 during copies was up to 4 ms. Neither aim has been shown on separate machines.

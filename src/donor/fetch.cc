@@ -54,7 +54,7 @@ void Fetch::start() {
     return;
   }
   const auto begin = [this](HostIndex host, bool Fetch::*has_begun) {
-    ask(host, Kind::kBeginCopy, bytes_of(claim_to(charter_, order_.heir, host)), {},
+    ask(host, {.kind = Kind::kBeginCopy}, bytes_of(claim_to(charter_, order_.heir, host)), {},
         [has_begun](Fetch& fetch, const CopyState& state) {
           fetch.*has_begun = true;
           fetch.end_ = std::max(fetch.end_, std::min(state.end, fetch.charter_.terms.slab_size));
@@ -66,7 +66,7 @@ void Fetch::start() {
   }
 }
 
-void Fetch::ask(HostIndex host, Kind kind, Bytes body, Extent payload, Handler handler) {
+void Fetch::ask(HostIndex host, Header header, Bytes body, Extent payload, Handler handler) {
   const auto done = [weak = weak_from_this(), host, handler = std::move(handler)](Outcome outcome,
                                                                                   Bytes reply) {
     if (const auto fetch = weak.lock()) {
@@ -80,8 +80,8 @@ void Fetch::ask(HostIndex host, Kind kind, Bytes body, Extent payload, Handler h
                            : slab->memory->bytes().subspan(payload.offset, payload.size);
   };
   const CharterHost& other = charter_.hosts[host];
-  links_.send(other.address,
-              {{.kind = kind, .slab = other.slab}, concatenate({body}), done, payload.size, space});
+  header.slab = other.slab;
+  links_.send(other.address, {header, concatenate({body}), done, payload.size, space});
 }
 
 void Fetch::on_reply(HostIndex host, Outcome outcome, Bytes body, const Handler& handler) {
@@ -99,12 +99,12 @@ void Fetch::on_reply(HostIndex host, Outcome outcome, Bytes body, const Handler&
   }
   has_progressed_ |= host == order_.source;
   stalled_for_ = {};
-  if (is_good) {
-    handler(*this, *state);
-  }
   // In every reply, since the host may have dropped its slab and fetched another meanwhile.
   if (!is_good || state->is_trusted != 1) {
     do_without_witness();
+  }
+  if (is_good && (host == order_.source || has_witness_)) {
+    handler(*this, *state);
   }
   advance();
 }
@@ -115,9 +115,7 @@ void Fetch::advance() {
   }
   while (next_ < end_ && std::max(pulls_, comparisons_.size()) < kMaxPulls &&
          writes_held_ < kMaxPiecesUnsaved) {
-    // Large pieces cost the source less, and hold up its page-ins for longer.
-    const uint32_t most = order_.need == Need::kSpareCopy ? kPieceSize : kMaxPayloadSize;
-    const Extent piece{next_, std::min(most, charter_.terms.slab_size - next_)};
+    const Extent piece{next_, std::min(kPieceSize, charter_.terms.slab_size - next_)};
     request_piece(piece);
     next_ = piece.end();
   }
@@ -128,31 +126,73 @@ void Fetch::advance() {
 }
 
 void Fetch::request_piece(Extent piece) {
-  const auto need = static_cast<uint64_t>(order_.need);
-  ++pulls_;
-  ask(order_.source, Kind::kPull,
-      bytes_of(PieceRequest{claim_to(charter_, order_.heir, order_.source), piece, need}), piece,
-      [piece](Fetch& fetch, const CopyState&) { fetch.on_pulled(piece); });
+  pull(piece, /*is_tagged=*/!has_witness_);
   if (!has_witness_) {
     return;
   }
   comparisons_[piece.offset] = {piece};
-  ask(order_.witness, Kind::kVouch,
-      bytes_of(PieceRequest{claim_to(charter_, order_.heir, order_.witness), piece, need, key_}),
-      {}, [piece](Fetch& fetch, const CopyState& state) {
+  const PieceRequest request{claim_to(charter_, order_.heir, order_.witness), piece,
+                             static_cast<uint64_t>(order_.need), key_};
+  ask(order_.witness, {.kind = Kind::kVouch}, bytes_of(request), {},
+      [piece](Fetch& fetch, const CopyState& state) {
         fetch.comparisons_.at(piece.offset).witnessed = state.checksum;
         fetch.compare(piece.offset);
       });
 }
 
-void Fetch::on_pulled(Extent piece) {
+void Fetch::pull(Extent piece, bool is_tagged) {
+  ++pulls_;
+  const PieceRequest request{claim_to(charter_, order_.heir, order_.source), piece,
+                             static_cast<uint64_t>(order_.need)};
+  ask(order_.source, {.kind = Kind::kPull, .flags = is_tagged ? uint16_t{0} : kFlagUntagged},
+      bytes_of(request), piece,
+      [piece, is_tagged](Fetch& fetch, const CopyState&) { fetch.on_pulled(piece, is_tagged); });
+}
+
+void Fetch::on_pulled(Extent piece, bool is_tagged) {
   --pulls_;
   ledger_.stats().copied_in_bytes += piece.size;
   if (has_witness_) {
-    comparisons_.at(piece.offset).own =
+    Comparison& comparison = comparisons_.at(piece.offset);
+    comparison.own =
         checksum_of(key_, piece, slab_.memory->bytes().subspan(piece.offset, piece.size));
+    comparison.is_tagged = is_tagged;
     compare(piece.offset);
+  } else if (is_tagged) {
+    save(piece);
+  } else {
+    pull(piece, /*is_tagged=*/true);
   }
+}
+
+void Fetch::compare(uint32_t offset) {
+  Comparison& comparison = comparisons_.at(offset);
+  if (!comparison.own || !comparison.witnessed) {
+    return;
+  }
+  const Extent piece = comparison.extent;
+  if (comparison.own != comparison.witnessed) {
+    if (!comparison.is_tagged) {
+      comparison.own.reset();
+      return pull(piece, /*is_tagged=*/true);
+    }
+    doubts_.add(piece, charter_.terms.slab_size);
+  }
+  comparisons_.erase(offset);
+  save(piece);
+}
+
+void Fetch::do_without_witness() {
+  has_witness_ = false;
+  doubts_ = Doubts::everything();
+  for (const auto& [offset, comparison] : std::exchange(comparisons_, {})) {
+    if (comparison.own) {
+      pull(comparison.extent, /*is_tagged=*/true);
+    }
+  }
+}
+
+void Fetch::save(Extent piece) {
   const Header write{
       .kind = Kind::kWrite, .flags = kFlagRepair, .slab = slab_.id, .payload_size = piece.size};
   const std::optional<Outcome> saved = writes_.submit(*this, tenant_, write, {&piece, 1});
@@ -161,22 +201,6 @@ void Fetch::on_pulled(Extent piece) {
   } else if (*saved != Outcome::kOk) {
     fail(Outcome::kNoRoom);
   }
-}
-
-void Fetch::compare(uint32_t offset) {
-  const auto& [extent, own, witnessed] = comparisons_.at(offset);
-  if (own && witnessed) {
-    if (*own != *witnessed) {
-      doubts_.add(extent, charter_.terms.slab_size);
-    }
-    comparisons_.erase(offset);
-  }
-}
-
-void Fetch::do_without_witness() {
-  has_witness_ = false;
-  comparisons_.clear();
-  doubts_ = Doubts::everything();
 }
 
 void Fetch::answer_held_write(const Header& /*request*/, Outcome outcome) {

@@ -15,6 +15,9 @@ namespace spillway {
 // One copy on its way to this donor. It pulls each piece from the source, compares it with the
 // witness's checksum, and has it saved as a write would be. The slab counts for nothing until all
 // of that is done. It must be owned by a shared_ptr, and may outlive its slab.
+//
+// A tag is a third of the source's work, and the witness's checksum shows as much. So a piece has
+// one only if there is no witness, or when it is pulled again because the witness differs.
 class Fetch final : public std::enable_shared_from_this<Fetch>, private WritePolicy::Writer {
  public:
   // The outcome is kNoSuchSlab if the source is at fault, and kNoRoom if this donor is.
@@ -55,16 +58,19 @@ class Fetch final : public std::enable_shared_from_this<Fetch>, private WritePol
     Extent extent;
     std::optional<PayloadTagger::Tag> own;
     std::optional<PayloadTagger::Tag> witnessed;
+    bool is_tagged = false;
   };
   using Handler = std::function<void(Fetch&, const CopyState&)>;
 
-  void ask(HostIndex host, Kind kind, Bytes body, Extent payload, Handler handler);
+  void ask(HostIndex host, Header header, Bytes body, Extent payload, Handler handler);
   void on_reply(HostIndex host, Outcome outcome, Bytes body, const Handler& handler);
   void advance();
   void request_piece(Extent piece);
-  void on_pulled(Extent piece);
+  void pull(Extent piece, bool is_tagged);
+  void on_pulled(Extent piece, bool is_tagged);
   void compare(uint32_t offset);
   void do_without_witness();
+  void save(Extent piece);
   void make_whole(Slab& slab);
   void answer_held_write(const Header& request, Outcome outcome) override;
   void tell_of_slow_disk(const Slab& /*slab*/) override {}

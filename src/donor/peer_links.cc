@@ -68,7 +68,13 @@ class PeerLinks::Link final : private Call::Caller {
   }
 
   void transmit(const Request& request) {
-    call_->send(request.header, request.body);
+    if (request.header.kind == Kind::kVouch) {
+      PieceRequest piece = decode<PieceRequest>(request.body).value();
+      piece.key = call_->channel().mask(piece.key, request.header.request);
+      call_->send(request.header, bytes_of(piece));
+    } else {
+      call_->send(request.header, request.body);
+    }
     flush_timer_->set_soon();
   }
 
@@ -152,7 +158,8 @@ class PeerLinks::Link final : private Call::Caller {
       note_heard();
       return {};
     }
-    if (found == requests_.end() || (reply.flags & kFlagUntagged) != 0 ||
+    if (found == requests_.end() ||
+        (reply.flags & ~found->second.header.flags & kFlagUntagged) != 0 ||
         (reply.outcome == Outcome::kOk && reply.payload_size != found->second.payload_size)) {
       return failure("it sent a reply that fits no request");
     }

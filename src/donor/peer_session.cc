@@ -6,8 +6,7 @@ namespace spillway {
 namespace {
 
 bool is_well_formed(const PieceRequest& piece) {
-  return piece.need <= static_cast<uint64_t>(Need::kSpareCopy) &&
-         piece.extent.size <= kMaxPayloadSize;
+  return piece.need <= static_cast<uint64_t>(Need::kSpareCopy) && piece.extent.size <= kPieceSize;
 }
 
 }  // namespace

@@ -18,9 +18,8 @@ bool may_be_copied(const Slab& slab) {
 }
 
 bool is_piece_of(const Slab& slab, Extent extent) {
-  const uint64_t end = uint64_t{extent.offset} + extent.size;
-  return extent.size > 0 && extent.offset % kPieceSize == 0 &&
-         (end == slab.size || (end < slab.size && end % kPieceSize == 0));
+  return extent.offset % kPieceSize == 0 && extent.offset < slab.size &&
+         extent.size == std::min<uint64_t>(kPieceSize, slab.size - extent.offset);
 }
 
 CopyState copy_state_of(const Slab& slab) {
@@ -129,11 +128,14 @@ void PieceServer::Queue::serve(const Piece& piece) {
 
 void PieceServer::Queue::answer(const Piece& piece, Outcome outcome, CopyState state, Bytes bytes) {
   if (outcome == Outcome::kOk && piece.header.kind == Kind::kVouch) {
-    state.checksum = checksum_of(piece.request.key, piece.request.extent, std::exchange(bytes, {}));
+    const Digest key = channel_.mask(piece.request.key, piece.header.request);
+    state.checksum = checksum_of(key, piece.request.extent, std::exchange(bytes, {}));
   }
   server_.ledger_.stats().copied_out_bytes += bytes.size();
   const iovec payload = to_iovec(bytes);
-  channel_.send(reply_to(piece.header, outcome), bytes_of(state), {&payload, 1});
+  Header header = reply_to(piece.header, outcome);
+  header.flags = piece.header.flags & kFlagUntagged;
+  channel_.send(header, bytes_of(state), {&payload, 1});
   channel_.flush();
 }
 

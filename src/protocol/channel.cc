@@ -21,6 +21,11 @@ size_t size_of(std::span<const iovec> parts) {
                          [](size_t sum, const iovec& part) { return sum + part.iov_len; });
 }
 
+Digest xor_of(const Digest& one, Digest other) {
+  std::ranges::transform(one, other, other.begin(), std::bit_xor());
+  return other;
+}
+
 bool needs_tag(const Header& header) {
   return header.payload_size > 0 &&
          (header.kind != Kind::kReply || (header.flags & kFlagUntagged) == 0);
@@ -65,10 +70,15 @@ void Channel::extend_greeting(size_t size) {
 void Channel::secure(const SessionKeys& keys) {
   signer_.emplace(keys.sending);
   checker_.emplace(keys.receiving);
+  masking_key_ = xor_of(keys.sending, keys.receiving);
   if (keys.tag_payloads) {
     tagger_ = PayloadTagger::create(keys.sending, keys.suite);
     tag_checker_ = PayloadTagger::create(keys.receiving, keys.suite);
   }
+}
+
+Digest Channel::mask(const Digest& key, uint32_t request) const {
+  return xor_of(key, derive(masking_key_, "mask", {bytes_of(request)}));
 }
 
 size_t Channel::send(Header header, Bytes body, std::span<const iovec> payload, Handover handover) {

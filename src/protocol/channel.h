@@ -65,6 +65,10 @@ class Channel {
   void extend_greeting(size_t size);
   void secure(const SessionKeys& keys);
 
+  // Hides a key in a request from those who see the traffic, and at the other end reveals it. No
+  // two requests may be given one id.
+  Digest mask(const Digest& key, uint32_t request) const;
+
   // Fills in the header's sizes, and is done with all arguments on return, except a payload in
   // place. Small frames wait for flush(), so that many share a system call; pump() also flushes.
   // Returns the frame's size.
@@ -115,6 +119,7 @@ class Channel {
   std::optional<FrameSigner> checker_;
   std::unique_ptr<PayloadTagger> tagger_;
   std::unique_ptr<PayloadTagger> tag_checker_;
+  Digest masking_key_{};
   uint64_t payloads_sent_ = 0;
   uint64_t payloads_received_ = 0;
   std::vector<std::byte> tagged_body_;  // Scratch for send().

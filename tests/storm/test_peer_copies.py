@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import MIB, PAGE, wait_until, wire
+from harness import KIB, MIB, PAGE, wait_until, wire
 from harness.checks import assert_same
 from harness.stripes import CHARTERED, DOUBTFUL, HOLDERS, SEALED, Stripes
 
@@ -35,7 +35,7 @@ def test_a_copy_is_checked_against_its_witness_and_outlasts_a_reclaim(start_clus
     last_piece = bytes(30) + b"\xff\xff"
     assert replies == {1: (wire.DONE, NO_DOUBTS), 2: (wire.DONE, NO_DOUBTS), 3: (wire.DONE, last_piece)}
     assert [traits[3] for traits in stripes.find().values()] == [CHARTERED, CHARTERED, CHARTERED | DOUBTFUL]
-    assert cluster[0].status()["copied_out_bytes"] == 3 * SLAB
+    assert cluster[0].status()["copied_out_bytes"] == 3 * SLAB + 64 * KIB  # The piece that differs comes twice.
 
     cluster[0].kill()
     cluster[3].reclaim()

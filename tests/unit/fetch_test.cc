@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/fake_donor.h"
 #include "support/puppet.h"
 #include "support/stripe_owner.h"
 
@@ -148,6 +149,49 @@ TEST(Fetch, WithoutAWitnessThatAnswersAllIsInDoubt) {
     EXPECT_EQ(scene.last->doubts().parts, Doubts::everything().parts);
     EXPECT_TRUE(scene.has_copy());
   }
+}
+
+TEST(Fetch, APieceThatChangesOnItsWayIsPulledAgainWhateverBecomesOfTheWitness) {
+  for (const bool witness_dies : {false, true}) {
+    Copying scene;
+    int garbled = 0;
+    scene.world.wiretap = [&](const sim::Machine& from, const sim::Machine&, MutableBytes bytes) {
+      if (&from == &scene.cluster.machine(0) && bytes.size() >= kPieceSize && garbled < 3) {
+        bytes.back() ^= std::byte{1};
+        ++garbled;
+        if (witness_dies) {
+          scene.cluster.machine(1).set_isolated(true);
+        }
+      }
+    };
+    ASSERT_EQ(scene.fetch(), Outcome::kOk);
+    EXPECT_EQ(garbled, 3);
+    EXPECT_EQ(scene.last->doubts().any(), witness_dies);
+    EXPECT_TRUE(scene.has_copy());
+    scene.park(kHeir);
+    EXPECT_TRUE(scene.has_copy());
+  }
+}
+
+// A source that knew it could make up bytes with the witness's checksum.
+TEST(Fetch, TheWitnessesKeyNeverShowsOnTheWire) {
+  Copying scene;
+  scene.cluster.crash(1);
+  std::vector<Digest> keys;
+  const FakeDonor witness(scene.cluster.machine(1), [&](const Header& request, Bytes body) {
+    if (request.kind == Kind::kVouch) {
+      keys.push_back(decode<PieceRequest>(body).value().key);
+    }
+    return FakeDonor::Reply{.body = concatenate({bytes_of(CopyState{0, 1})})};
+  });
+  std::vector<std::byte> seen;
+  scene.world.wiretap = [&](const sim::Machine& from, const sim::Machine&, Bytes bytes) {
+    seen = &from == &scene.cluster.machine(kHeir) ? concatenate({seen, bytes}) : seen;
+  };
+  ASSERT_EQ(scene.fetch(), Outcome::kOk);
+  ASSERT_EQ(keys.size(), 21);
+  EXPECT_EQ(keys.front(), keys.back());
+  EXPECT_TRUE(std::ranges::search(seen, keys.front()).empty());
 }
 
 TEST(Fetch, ParkedSlabsServeFromDisk) {

@@ -1,5 +1,6 @@
 #include "support/fake_donor.h"
 
+#include "protocol/peer_messages.h"
 #include "support/test_cluster.h"
 
 namespace spillway {
@@ -26,6 +27,11 @@ class FakeDonor::Line final : private Channel::Receiver {
   Status on_payload(const Header& /*header*/, Bytes /*body*/) override { return {}; }
   std::span<const iovec> payload_space() override { return {}; }
   Status on_frame(const Header& header, Bytes body) override {
+    std::optional<PieceRequest> piece = decode<PieceRequest>(body);
+    if (header.kind == Kind::kVouch && piece) {
+      piece->key = channel_.mask(piece->key, header.request);
+      body = bytes_of(*piece);
+    }
     if (const auto reply = header.kind == Kind::kPing ? Reply() : donor_.script_(header, body)) {
       const iovec payload = to_iovec(reply->payload);
       channel_.send(reply_to(header, reply->outcome), reply->body, {&payload, 1});
