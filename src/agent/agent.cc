@@ -59,6 +59,14 @@ VolumeStats totals_of(VolumeStats counters, const std::vector<BorrowerStatus>& b
   return counters;
 }
 
+uint64_t sum_of_allowances(const std::vector<ContainerStatus>& containers, uint64_t swap_size) {
+  uint64_t sum = 0;
+  for (const ContainerStatus& container : containers) {
+    sum += container.stats.allowance_bytes != 0 ? container.stats.allowance_bytes : swap_size;
+  }
+  return sum;
+}
+
 template <typename Answer>
 std::function<void(const Status&)> answer_with(const ControlServer::Reply& reply) {
   return [reply](const Status& done) {
@@ -78,7 +86,6 @@ Result<std::unique_ptr<Agent>> Agent::start(EventLoop& loop, AgentConfig config)
   TRY(agent->find_rack());
   TRY(agent->start_lending());
   agent->start_swap();
-  TRY(agent->start_discovery());
   TRY(agent->start_serving());
   return agent;
 }
@@ -141,15 +148,14 @@ Status Agent::start_lending() {
 
 void Agent::start_swap() {
   swap_.emplace(loop_, config_.swap, swap_fitness_);
-  // Other hosts take the machine's swap only when asked, but a discovered container cannot ask.
+  // Other hosts take the machine's swap only when asked, but an allowance alone does not ask.
   const bool is_wanted_now =
-      !config_.attach_scope.roots.empty() ||
+      !config_.attach_scope.empty() ||
       (!config_.swap.modelled && (config_.names_engine || config_.swap.page_whole_host));
   if (is_wanted_now) {
-    awaits_first_swap_ = !config_.attach_scope.roots.empty() && !swap::folder::is_created();
-    is_starting_ = awaits_first_swap_;
-    // Each container is told again if this fails.
-    swap_->need_swap([this](const Status&) { awaits_first_swap_ = false; });
+    is_starting_ = !swap::folder::is_created();
+    // Each container that asks is told again if this fails.
+    swap_->need_swap([this](const Status&) { is_starting_ = false; });
   }
   swap_containers_.emplace(loop_, config_, *swap_, local_loans_, [this](const LoanGrant& grant) {
     const uint32_t areas = swap_->areas();
@@ -158,21 +164,6 @@ void Agent::start_swap() {
     }
   });
   dead_page_watch_.emplace(loop_, *roster_, *swap_containers_, *swap_);
-}
-
-bool Agent::is_starting() {
-  is_starting_ = is_starting_ && (awaits_first_swap_ || swap_containers_->is_admitting());
-  return is_starting_;
-}
-
-Status Agent::start_discovery() {
-  const auto found = std::bind_front(&SwapContainers::admit_if_new, &*swap_containers_);
-  for (const Path& root : config_.attach_scope.roots) {
-    TRY_ASSIGN(discoveries_.emplace_back(),
-               ContainerDiscovery::start(loop_, root, config_.attach_scope, found));
-    spdlog::info("looking for containers to page under {}", root.string());
-  }
-  return {};
 }
 
 Status Agent::start_serving() {
@@ -371,6 +362,8 @@ std::string Agent::swap_obstacle() const {
 void Agent::report(std::function<void(const HostStatus&)> done) {
   roster_->survey([this, done = std::move(done)](const std::vector<BorrowerStatus>& borrowers) {
     const std::vector<TenantStats> tenants = donor_->tenants();
+    const std::vector<ContainerStatus> containers = swap_containers_->list();
+    const uint64_t swap_size = swap_->is_on() ? swap_->in_force().size : 0;
     done({.site = config_.donor.site,
           .listen = donor_->address().to_string(),
           .metrics = metrics_ ? metrics_->address().to_string() : "",
@@ -384,6 +377,8 @@ void Agent::report(std::function<void(const HostStatus&)> done) {
           .draining = offer_->is_draining(),
           .swap_lacks_server = swap_->lacks_server(),
           .swap_lacks_standby = swap_->lacks_standby(),
+          .swap_size_bytes = swap_size,
+          .swap_allowed_bytes = sum_of_allowances(containers, swap_size),
           .swap_obstacle = swap_obstacle(),
           .needs_restart = needs_restart(),
           .needs_swap_off = swap_->holds_back(wanted_swap_),
@@ -393,7 +388,7 @@ void Agent::report(std::function<void(const HostStatus&)> done) {
           .lent_to = hosts_of(tenants, metrics_ ? metrics_->address().port : 0),
           .holdings = holdings_of(tenants),
           .borrowers = borrowers,
-          .containers = swap_containers_->list(),
+          .containers = containers,
           .totals = totals_of(roster_->totals(), borrowers)});
   });
 }

@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "agent/config.h"
-#include "agent/container_discovery.h"
 #include "agent/control_server.h"
 #include "agent/dead_page_watch.h"
 #include "agent/metrics_server.h"
@@ -24,9 +23,8 @@ class Agent {
   // The control socket appears last: once it exists, everything is served.
   static Result<std::unique_ptr<Agent>> start(EventLoop& loop, AgentConfig config);
 
-  // Whether `attach_under` still waits for the first attempt to turn swap on, and to admit the
-  // containers that it has found meanwhile. Those could still be killed at their limits.
-  bool is_starting();
+  // Whether it turns swap on at its start, and the first attempt has yet to end.
+  bool is_starting() const { return is_starting_; }
 
   // Reads the configuration again, for the secrets and the peers; the rest needs a restart. If it
   // has an error, which is also logged, nothing changes.
@@ -36,7 +34,7 @@ class Agent {
   enum class Stop : uint8_t { kForGood, kForRestart };
 
   // Starts to save, or have moved, the pages that are in this host's memory alone, and to call
-  // the local loans that only the adviser can take back.
+  // the local loans that only an agent can take back.
   void prepare_to_stop(Stop kind);
   bool may_stop() const { return (hands_over_ || unsaved_bytes() == 0) && !is_calling_loans_; }
   uint64_t unsaved_bytes() const { return donor_->stats().unsaved_bytes; }
@@ -56,7 +54,6 @@ class Agent {
   Status start_lending();
   Status start_serving();
   void start_swap();
-  Status start_discovery();
   Status serve_metrics(const Address& address);
   void publish_terms();
   void attach(AttachRequest request, const SwapContainers::Done& done);
@@ -71,7 +68,6 @@ class Agent {
   std::vector<std::string> needs_restart_;
   swap::Settings wanted_swap_ = config_.swap;  // As of the last reload.
   RackSource rack_source_ = RackSource::kConfiguration;
-  bool awaits_first_swap_ = false;
   bool is_starting_ = false;
   LocalLoans local_loans_;
   bool is_calling_loans_ = false;
@@ -90,7 +86,6 @@ class Agent {
   std::optional<SwapHost> swap_;
   std::optional<SwapContainers> swap_containers_;
   std::optional<DeadPageWatch> dead_page_watch_;
-  std::vector<std::unique_ptr<ContainerDiscovery>> discoveries_;
   std::unique_ptr<ControlServer> control_;
 };
 

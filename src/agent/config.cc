@@ -6,10 +6,10 @@
 #include <climits>
 #include <sstream>
 
-#include "adviser/fence.h"
 #include "agent/settings_reader.h"
 #include "base/removed_pager.h"
 #include "block/kernel_device.h"
+#include "container/cgroups/cgroup_files.h"
 #include "os/service_manager.h"
 
 namespace spillway {
@@ -148,6 +148,7 @@ void refuse_removed_settings(SettingsReader& in) {
        {"partial_cores", kPagerWasRemoved},
        {"write_behind", "it has been removed, and had no effect. Leave it out"},
        {"overtime_seconds", "it has been removed, and had no effect. Leave it out"},
+       {"containerd_state", "it has been removed. Leave it out; NRI tells the pods' names"},
        {"disk_copy", "it has been removed. Leave it out; donors hold every copy"},
        {"disk_board", "it has been removed. Set `shared_disk = true` instead"},
        {"unsaved_floor", "it has been removed. Set `unsaved_limit` instead"}});
@@ -258,20 +259,30 @@ void read_swap(SettingsReader& in, AgentConfig& config) {
   in.flag("page_whole_host", swap.page_whole_host);
   in.flag("modelled", swap.modelled);
   // Version 1's fence writes every cgroup in sight, and in a sandbox those may be other tenants'.
-  swap.is_fenced_though_modelled =
-      !config.names_engine && (adviser::host_has_cgroup_v2() || was_booted_by_systemd());
+  swap.is_fenced_though_modelled = !config.names_engine && was_booted_by_systemd();
+  in.flag("compressed_tier", swap.compressed_tier);
+  if (swap.compressed_tier && !host_has_cgroup_v2()) {
+    in.reject("compressed_tier", "it needs cgroup v2, since v1 charges zswap's memory to nobody");
+  }
 }
 
 void read_attach_scope(SettingsReader& in, AttachScope& scope) {
-  in.path("containerd_state", scope.containerd_state);
+  using Pods = AttachScope::Pods;
+  static const std::map<std::string, Pods> kClasses = {{"kubernetes:guaranteed", Pods::kGuaranteed},
+                                                       {"kubernetes:burstable", Pods::kBurstable},
+                                                       {"kubernetes:all", Pods::kAll}};
   std::string text;
   in.text("attach_under", text);
-  if (text.starts_with(AttachScope::kKubernetesPrefix)) {
-    in.parsed("attach_under", [&](std::string_view value) {
-      return scope.select_pods(value.substr(AttachScope::kKubernetesPrefix.size()));
-    });
+  if (kClasses.contains(text)) {
+    scope.pods = kClasses.at(text);
+  } else if (text.starts_with("kubernetes:")) {
+    in.reject("attach_under",
+              "expected kubernetes:guaranteed, kubernetes:burstable or kubernetes:all");
   } else if (!text.empty()) {
-    in.path("attach_under", scope.roots.emplace_back());
+    in.path("attach_under", scope.root);
+  }
+  if (!scope.empty() && !host_has_cgroup_v2()) {
+    in.reject("attach_under", "it needs cgroup v2. On v1, use `spillway run` or `spillway attach`");
   }
 }
 
@@ -306,7 +317,6 @@ Result<AgentConfig> parse_config(const Path& file, std::string_view text) {
     in.number("disk_floor_percent", config.disk_floor_percent, 0, 100);
     read_attach_scope(in, config.attach_scope);
     in.number("total_multiple", config.total_multiple, 0, kMaxTotalMultiple);
-    in.flag("compressed_tier", config.swap.compressed_tier);
     read_serf(in, config);
     read_link_model(in, config.terms.system.links);
   }));

@@ -33,9 +33,8 @@ struct AgentConfig {
   // Off because an agent usually has no limit of its own; turn it on if it runs under one. See
   // journal/headroom.md.
   Path watched_cgroup;
-  // Pages containers that have no hook, as under Docker. The gain was not measured. Off because it
-  // takes over every container beneath its roots; turn it on where there can be no hook. See
-  // journal/containers.md.
+  // Gives containers an allowance that name none. The gain was not measured. Off because it opts in
+  // every container beneath it; turn it on for a slice of jobs. See journal/owners-limits.md.
   AttachScope attach_scope;
   uint32_t total_multiple = 8;  // Zero for no total.
 };

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/sysinfo.h>
 
-#include "adviser/usage.h"
+#include "limits/usage.h"
 #include "os/memory_gauge.h"
 #include "swap/folder.h"
 #include "swap/kernel_swap.h"
@@ -38,7 +38,7 @@ bool is_far_past_its_limit(const ContainerStatus& container) {
 
 bool is_writing(const Path& ended) {
   const Result<Cgroup> cgroup = Cgroup::open(ended);
-  return cgroup && cgroup->breakdown().writeback > adviser::kKernelCountBatch * ::get_nprocs();
+  return cgroup && cgroup->breakdown().writeback > limits::kKernelCountBatch * ::get_nprocs();
 }
 
 bool is_any_slot_in_use() {
@@ -187,7 +187,7 @@ bool DeadPageWatch::have_ended_ones_left_many(const Areas& areas, bool is_swept)
   const uint64_t soon_stored = areas.stored_bytes + running.unwritten_bytes;
   left_bytes_ = std::min(left_bytes_, minus_or_zero(std::max(soon_stored, in_use), live));
   // A sweep frees all but the slots in use, some of which kernels before 6.15 merely cache.
-  const uint64_t cached = 2 * adviser::kKernelCountBatch * ::get_nprocs();
+  const uint64_t cached = 2 * limits::kKernelCountBatch * ::get_nprocs();
   const uint64_t unneeded = is_swept ? minus_or_zero(in_use, live + cached)
                                      : minus_or_zero(std::max(areas.stored_bytes, in_use), live);
   return std::min(left_bytes_, unneeded) > live / kLivePagesForEachDead;

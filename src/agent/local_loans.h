@@ -14,7 +14,7 @@ namespace spillway {
 
 // Shares the memory that a host can spare among its own containers, which may keep that much
 // resident beyond their limits. Each gets what it wants, or else an equal share. Memory that has
-// been called back from one is not granted to another until the adviser has said that it is back.
+// been called back from one is not granted to another until the monitor has said that it is back.
 //
 // No more is lent than the host's own disk could take within the deadline, since it may be that no
 // donor has room, or answers, when the loans are called.
@@ -44,7 +44,7 @@ class LocalLoans {
 
   LocalLoans(EventLoop& loop, const Settings& settings);
 
-  // What the adviser has said of a container, and how to answer until forget().
+  // What the monitor has said of a container, and how to answer until forget().
   void note(Id id, std::string name, const LocalLoan& loan, Grant grant);
   void forget(Id id);
 

@@ -80,6 +80,10 @@ void add_host(Exposition& out, const HostStatus& status) {
   out.host_gauge("swap_lacks_server", status.swap_lacks_server, "1 while its swap has no server.");
   out.host_gauge("swap_lacks_standby", status.swap_lacks_standby,
                  "1 while its swap has no standby.");
+  out.host_gauge("swap_size_bytes", status.swap_size_bytes, "Its swap_size, while its swap is on.");
+  out.host_gauge(
+      "swap_allowed_bytes", status.swap_allowed_bytes,
+      "The sum of its containers' allowances. One with no end counts as all of swap_size.");
   out.host_gauge("borrowers", status.borrowers.size(), "This host's own borrowers.");
   for (const auto& figure : kDonorFigures) {
     out.family("donor", figure.name, figure.kind, figure.help);

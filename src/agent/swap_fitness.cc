@@ -1,5 +1,6 @@
 #include "agent/swap_fitness.h"
 
+#include "agent/bystanders.h"
 #include "agent/kubelet.h"
 #include "os/swap_safety.h"
 #include "swap/folder.h"
@@ -19,17 +20,22 @@ Status SwapFitness::take_privileges() {
 
 Status SwapFitness::check_quickly() const {
   TRY(privileges_);
+  if (!config_.swap.page_whole_host && !swap::folder::has(swap::folder::kOn)) {
+    TRY(check_overcommit_is_not_strict());
+    TRY(config_.swap.modelled ? Status() : check_services_are_closed_to_swap());
+  }
   return check_hosts_own_swap();
 }
 
 Status SwapFitness::check_hosts_own_swap() const {
-  if (config_.names_engine || !config_.swap.is_fenced()) {
+  if (config_.names_engine || config_.swap.page_whole_host ||
+      (config_.swap.modelled && !config_.swap.closes_version1_cgroups())) {
     return {};
   }
   const uint32_t ours = swap::folder::read_settings().value_or(swap::Settings{.areas = 0}).areas;
   if (swap::count_areas() > ours) {
     return failure(
-        "this host has swap of its own, which all but the paged containers would lose the use of; "
+        "this host has swap of its own, whose users would lose it or go to donors too; "
         R"(to accept that, set `engine = "swap"` in the agent's settings)");
   }
   return {};
@@ -37,6 +43,7 @@ Status SwapFitness::check_hosts_own_swap() const {
 
 Status SwapFitness::check() const {
   TRY(check_quickly());
+  TRY(config_.swap.page_whole_host ? Status() : check_no_killer_watches_swap());
   const Status allowed = check_kubelet_allows_swap();
   return !allowed && allowed.error().code == ESRCH && config_.kubelet_allows_swap ? Status()
                                                                                   : allowed;

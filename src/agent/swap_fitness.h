@@ -16,7 +16,7 @@ class SwapFitness {
 
   // Errors give remedies.
   Status check() const;
-  // The same but for the kubelet, which takes a search of all processes.
+  // The same but for the kubelet and other daemons, which take a search of all processes.
   Status check_quickly() const;
   // The part of that which also holds while swap is on, since the host can be given swap at any
   // time.

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
-#include "adviser/record.h"
 #include "os/pid_file.h"
 #include "os/pidfd.h"
 #include "os/spawn.h"
@@ -12,7 +11,6 @@
 #include "swap/host_tuning.h"
 #include "swap/kernel_swap.h"
 #include "swap/switch.h"
-#include "swap/unit_limits.h"
 
 namespace spillway {
 namespace {
@@ -40,10 +38,8 @@ SwapHost::SwapHost(EventLoop& loop, swap::Settings settings, const SwapFitness& 
       settings_(std::move(settings)),
       fitness_(fitness),
       program_(std::filesystem::read_symlink("/proc/self/exe")),
+      next_use_check_(loop.now() + kUseCheckInterval),
       server_check_(loop.new_timer([this] { check_server(); })) {
-  if (swap::folder::has(swap::kRaisedUnits)) {
-    server_check_->set_soon();
-  }
   if (is_ours()) {
     turn_on([](const Status&) {});
   } else if (swap_has_lost_its_server()) {
@@ -74,17 +70,17 @@ void SwapHost::turn_on(Done done) {
 
 void SwapHost::turn_off_if_unused() {
   next_use_check_ = loop_.now() + kUseCheckInterval;
-  const auto is_running = [](const adviser::Record& container) {
-    const Result<Cgroup> cgroup = Cgroup::open(container.cgroup);
-    return cgroup && !cgroup->is_empty();
-  };
-  if (std::ranges::none_of(adviser::find_records(settings_.agent_socket), is_running)) {
+  if (!is_needed_()) {
     run(turning_off_, {"off", "--only-of", settings_.agent_socket}, [](const Status&) {});
   }
 }
 
 bool SwapHost::is_on() const {
   return is_ours() && swap::folder::has(swap::folder::kOn);
+}
+
+bool SwapHost::takes_pages() const {
+  return is_on() && !pid_file_owner(swap::folder::kEmptyingPid);
 }
 
 void SwapHost::stop_renewing() const {
@@ -129,8 +125,7 @@ void SwapHost::check_server() {
       is_ours() && !fitness_.check_hosts_own_swap()) {
     turn_off_if_unused();
   }
-  if (turning_on_.pid == 0 &&
-      ((is_ours() && needs_recovery()) || swap::has_unit_limits_to_give_back())) {
+  if (turning_on_.pid == 0 && is_ours() && needs_recovery()) {
     run(recovering_, {"recover"}, [](const Status&) {});
   }
   server_check_->set(loop_.now() + kServerCheckInterval);

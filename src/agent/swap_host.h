@@ -23,7 +23,9 @@ class SwapHost {
   // Calls `done` once the host has swap, or with the reason why it cannot, perhaps from inside.
   void need_swap(Done done);
 
-  bool is_on() const;  // Any thread may call this.
+  // Any thread may call these. A swap that is on takes no pages while a renewal empties all areas.
+  bool is_on() const;
+  bool takes_pages() const;
   // Areas that go off, other than by a `spillway swap off` that succeeds, are turned on again.
   void keep_on_while(std::function<bool()> is_needed) { is_needed_ = std::move(is_needed); }
 
@@ -69,7 +71,7 @@ class SwapHost {
   std::function<bool()> is_needed_ = [] { return false; };
   Command turning_on_;
   Command turning_off_;
-  Instant next_use_check_{};
+  Instant next_use_check_;
   Command recovering_;
   Command renewing_;
   std::unique_ptr<Timer> server_check_;

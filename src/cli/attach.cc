@@ -1,6 +1,5 @@
 #include <spdlog/spdlog.h>
 
-#include "adviser/swap_engine.h"
 #include "base/removed_pager.h"
 #include "cli/commands.h"
 #include "cli/paging.h"
@@ -14,6 +13,7 @@ namespace {
 constexpr std::string_view kAttachedAnnouncement = "attached";
 
 struct AttachArguments : engine::AttachOptions {
+  Path bundle;
   bool announce = false;
 };
 
@@ -31,10 +31,11 @@ Result<int> attach(AttachArguments& options) {
   TRY_ASSIGN(const oci::Bundle bundle,
              options.bundle.empty() ? oci::Bundle() : oci::read_bundle(options.bundle));
   std::string& name = options.borrower.name;
-  name = engine::container_name(name, oci::read_pod_container(bundle.annotations), options.cgroup);
+  options.pod = oci::read_pod_container(bundle.annotations);
+  name = engine::container_name(name, options.pod, options.cgroup);
   // Several may share a log, so each signs its lines.
   spdlog::set_default_logger(spdlog::default_logger()->clone(fmt::format("spillway[{}]", name)));
-  TRY(adviser::attach(options, [&] { announce(options, kAttachedAnnouncement); }));
+  TRY(engine::attach(options, [&] { announce(options, kAttachedAnnouncement); }));
   return 0;
 }
 
@@ -46,12 +47,11 @@ void add_attach_command(Command program) {
       "attach",
       "Page a running container at its cgroup's limit, until SIGTERM brings its pages back");
   command.path("--cgroup", options->cgroup, "The container's memory cgroup", Presence::kRequired);
-  command.path("--bundle", options->bundle,
-               "A Kubernetes container's OCI bundle, for its names and its termination message");
+  command.path("--bundle", options->bundle, "A Kubernetes container's OCI bundle, for its names");
   command.size("--memory", options->sizes.resident,
-               "The most to keep resident; the cgroup's limit then becomes the total");
+               "The most to keep resident, under the cgroup's limit (cgroup v2 only)");
   command.size("--total", options->sizes.total,
-               "Kill the container if it uses more than this, here and elsewhere together");
+               "Give it swap enough to use this much, here and elsewhere together");
   command.number("--total-multiple", options->sizes.total_multiple,
                  "The same, as a multiple of the cgroup's limit");
   add_paging_options(command, options->borrower, "the cgroup's");

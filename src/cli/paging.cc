@@ -13,9 +13,8 @@ void add_paging_options(Command& command, BorrowerOptions& borrower,
   command.option("--name", "TEXT", take_name,
                  fmt::format("For the log and the status (default: {})", default_name));
   command.size("--borrow-limit", borrower.borrow_limit,
-               "The most to lease from donors, copies included; the rest goes to local disk");
-  command.size("--disk-limit", borrower.disk_limit,
-               "The most local disk to use; with that full too, the container waits");
+               "The most that it needs of donors, copies included; with the next, bounds its swap");
+  command.size("--disk-limit", borrower.disk_limit, "The most that it needs of local disk");
   command.protection(borrower.protection);
   command.agent_socket(borrower.agent_socket);
   command.refuse({"--pager-cpus", "--trust-io-uring", "--partial-cores"}, kPagerWasRemoved);

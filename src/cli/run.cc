@@ -3,10 +3,10 @@
 
 #include <csignal>
 
-#include "adviser/swap_engine.h"
 #include "base/removed_pager.h"
 #include "cli/commands.h"
 #include "cli/paging.h"
+#include "engine/running.h"
 #include "os/log.h"
 
 namespace spillway {
@@ -32,7 +32,7 @@ int end_like(int wait_status) {
   return 128 + signal;
 }
 
-Result<int> run(RunOptions options) {
+Result<int> run_job(RunOptions options) {
   if (options.memory < kSmallestLimit) {
     return failure("--memory must be at least {}", format_size(kSmallestLimit));
   }
@@ -43,7 +43,7 @@ Result<int> run(RunOptions options) {
   if (options.borrower.name.empty()) {
     options.borrower.name = Path(options.command.front()).filename();
   }
-  TRY_ASSIGN(const int wait_status, adviser::run(options));
+  TRY_ASSIGN(const int wait_status, engine::run(options));
   return end_like(wait_status);
 }
 
@@ -63,7 +63,7 @@ void add_run_command(Command program) {
   command.path("--report", options->report, "Write faults, waits, bytes and costs here, as JSON");
   command.refuse({"--trace", "--demand-only"}, kPagerWasRemoved);
   command.rest("command", options->command, "The command and its arguments, after --");
-  command.on_run([options] { return run(*options); });
+  command.on_run([options] { return run_job(*options); });
 }
 
 }  // namespace spillway

@@ -1,8 +1,7 @@
 #include <csignal>
 
-#include "adviser/guard.h"
-#include "adviser/unit_drop_in.h"
 #include "cli/commands.h"
+#include "monitor/margin_dropper.h"
 #include "os/spawn.h"
 #include "swap/folder.h"
 #include "swap/renewal.h"
@@ -20,8 +19,8 @@ Result<int> exit_status_of(const Status& status) {
 void add_swap_off(Command swap) {
   const auto force = std::make_shared<bool>();
   const auto only_of = std::make_shared<Path>();
-  Command off = swap.subcommand(
-      "off", "Raise the paged containers' limits, bring every page home, and stop the server");
+  Command off =
+      swap.subcommand("off", "Bring every page home, if all fit their limits, and stop the server");
   off.flag("--force", *force, "Give up the pages that are out of reach; their programs get SIGBUS");
   off.path("--only-of", *only_of,
            "Do nothing unless the swap is that of the agent with this socket");
@@ -70,17 +69,6 @@ void add_swap_serve(Command swap) {
   });
 }
 
-void add_swap_guard(Command swap) {
-  const auto pid_file = std::make_shared<Path>();
-  Command guard = swap.subcommand(
-      "guard", "Keep it open to containers whose limits are being changed. The agent runs this");
-  guard.path("--pid-file", *pid_file, "Where the next guard finds this one", Presence::kRequired);
-  guard.on_run([pid_file] {
-    std::signal(SIGPIPE, SIG_IGN);  // It outlives the agent.
-    return exit_status_of(adviser::run_guard(Fd(kFirstPassedDescriptor), *pid_file));
-  });
-}
-
 }  // namespace
 
 void add_swap_command(Command program) {
@@ -91,15 +79,13 @@ void add_swap_command(Command program) {
   swap.subcommand("renew",
                   "Free all dead pages, by turning each area off and on. The agent runs this")
       .on_run([] { return exit_status_of(swap::renew_areas()); });
-  swap.subcommand("prepare-reload",
-                  "Keep it open to paged units through a reload of systemd. An upgrade runs this")
+  swap.subcommand("drop-margins", "Unset our memory.high once the agent ends. The agent runs this")
       .on_run([] {
-        const Result<swap::Settings> settings = swap::folder::read_settings();
-        return exit_status_of(settings ? adviser::add_drop_ins(settings->agent_socket) : Status());
+        monitor::drop_margins_after(Fd(kFirstPassedDescriptor));
+        return Result<int>(0);
       });
   add_swap_on(swap);
   add_swap_serve(swap);
-  add_swap_guard(swap);
 }
 
 }  // namespace spillway

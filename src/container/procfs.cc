@@ -87,15 +87,14 @@ std::optional<pid_t> live_thread_of(pid_t process) {
   return std::nullopt;
 }
 
-uid_t file_owner_of(pid_t thread) {
-  return last_status_number(thread, "Uid:").value_or(~uid_t{0});
+bool is_daemon_of_host(pid_t process) {
+  std::error_code gone;
+  return std::filesystem::equivalent(proc_path(process, "ns/pid"), "/proc/self/ns/pid", gone) &&
+         (file_owner_of(process) == 0 || thread_stat(process).value_or(TaskStat()).parent == 1);
 }
 
-bool has_pending_signal(pid_t thread) {
-  const auto set = [&](std::string_view label) {
-    return last_status_number(thread, label, 16).value_or(0);
-  };
-  return ((set("SigPnd:") | set("ShdPnd:")) & ~set("SigBlk:")) != 0;
+uid_t file_owner_of(pid_t thread) {
+  return last_status_number(thread, "Uid:").value_or(~uid_t{0});
 }
 
 bool is_pending_for(pid_t thread, int signal) {

@@ -39,8 +39,9 @@ std::vector<pid_t> threads_of(pid_t process);
 std::optional<pid_t> live_thread_of(pid_t process);
 // Whose the files are that it makes.
 uid_t file_owner_of(pid_t thread);
-// One that it does not block.
-bool has_pending_signal(pid_t thread);
+// Whether it is in our PID namespace, and is root's or a child of init.
+bool is_daemon_of_host(pid_t process);
+
 bool is_pending_for(pid_t thread, int signal);
 
 struct SleepingCall {

@@ -13,6 +13,7 @@ namespace spillway {
 struct ContainerStats {
   uint64_t limit_bytes = 0;
   uint64_t total_bytes = 0;
+  uint64_t allowance_bytes = 0;
   uint64_t resident_bytes = 0;
   uint64_t swapped_bytes = 0;
   uint64_t overdrawn_bytes = 0;
@@ -33,6 +34,7 @@ struct ContainerStats {
 inline constexpr std::array kContainerFigures = {
     FIGURE(limit_bytes, kGauge, "The most that it may keep resident, without a local loan."),
     FIGURE(total_bytes, kGauge, "The most that it may use here and in swap together; 0 for no end."),
+    FIGURE(allowance_bytes, kGauge, "The most that it may have in swap; 0 for no end."),
     FIGURE(resident_bytes, kGauge, "Its memory on this host, page cache included."),
     FIGURE(swapped_bytes, kGauge, "Its pages that are in swap and not resident."),
     FIGURE(overdrawn_bytes, kGauge, "What it holds past its limit because pages cannot leave."),

@@ -36,11 +36,16 @@ void describe(ReclaimRequest& request, auto&& field) {
   field("bytes", request.bytes);
 }
 
+void describe(PodContainer& names, auto&& field) {
+  field("namespace", names.pod_namespace);
+  field("pod", names.pod);
+  field("container", names.container);
+}
+
 void describe(AttachRequest& request, auto&& field) {
   field("cgroup", request.cgroup);
   field("cgroup_id", request.cgroup_id);
-  field("bundle", request.bundle);
-  field("process", request.process);
+  describe(request.pod, field);
   field("resident", request.resident);
   field("total", request.total);
   field("name", request.name);
@@ -110,12 +115,6 @@ void describe(VolumeStats& stats, auto&& field) {
   field("fault_wait_ns", stats.waits.total);
 }
 
-void describe(PodContainer& names, auto&& field) {
-  field("namespace", names.pod_namespace);
-  field("pod", names.pod);
-  field("container", names.container);
-}
-
 void describe(BorrowerStatus& status, auto&& field) {
   field("pid", status.pid);
   field("name", status.name);
@@ -176,6 +175,8 @@ void describe(HostStatus& status, auto&& field) {
   field("draining", status.draining);
   field("swap_lacks_server", status.swap_lacks_server);
   field("swap_lacks_standby", status.swap_lacks_standby);
+  field("swap_size_bytes", status.swap_size_bytes);
+  field("swap_allowed_bytes", status.swap_allowed_bytes);
   field("swap_obstacle", status.swap_obstacle);
   field("needs_restart", status.needs_restart);
   field("needs_swap_off", status.needs_swap_off);

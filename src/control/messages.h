@@ -51,8 +51,7 @@ enum class Supervisor : uint8_t { kNone, kRun, kAttach };
 struct AttachRequest {
   Path cgroup;
   uint64_t cgroup_id = 0;  // See Cgroup::find().
-  Path bundle;             // Only for a container of a Kubernetes pod.
-  pid_t process = 0;       // The container's first, if it has yet to start its program.
+  PodContainer pod;
   uint64_t resident = 0;   // If set, the cgroup's limit is the container's total.
   uint64_t total = 0;      // If set, the cgroup's limit is the resident size.
   std::string name;        // Empty for the pod's or the cgroup's.
@@ -121,11 +120,13 @@ struct HostStatus {
   uint64_t slab_bytes = 0;
   uint64_t peers = 0;
   bool peers_stale = false;  // Serf or DNS does not answer.
-  bool starting = false;     // The containers that `attach_under` has found have no swap yet.
+  bool starting = false;     // It turns swap on at its start, and has yet to.
   bool draining = false;
   bool swap_lacks_server = false;  // Both are false unless this host has the swap.
   bool swap_lacks_standby = false;
-  std::string swap_obstacle;               // Why it would not turn swap on, apart from a kubelet.
+  uint64_t swap_size_bytes = 0;     // Zero unless this host has the swap.
+  uint64_t swap_allowed_bytes = 0;  // Its containers' allowances. One with no end counts as all.
+  std::string swap_obstacle;        // Why it would not turn swap on, apart from a kubelet.
   std::vector<std::string> needs_restart;  // Changed settings that the last reload could not apply.
   std::vector<std::string> needs_swap_off;  // Those that differ from what the swap was made with.
   DonorStats donor;

@@ -1,7 +1,8 @@
 #include "doctor/container.h"
 
-#include "adviser/record.h"
 #include "base/text.h"
+#include "container/cgroups/cgroup_files.h"
+#include "limits/opt_in.h"
 
 namespace spillway::doctor {
 
@@ -17,9 +18,14 @@ Findings check_container(const Path& path) {
     return {failed("it has no memory limit, and a container is paged only at its limit",
                    "set one, as with `docker update --memory`")};
   }
+  if (const Status allowed = limits::check_swap_is_allowed_above(path); !allowed) {
+    return {failed(allowed.error().message, "")};
+  }
+  const uint64_t allowance = read_limit(path / kSwapMax);
+  const bool is_opted_in =
+      limits::read_label(path) || (allowance != 0 && allowance < Cgroup::kUnlimited);
   return {good(fmt::format("it uses {} of its limit of {}, and is {}", format_size(cgroup->usage()),
-                           format_size(*limit),
-                           adviser::has_record(cgroup->path()) ? "opted in" : "not opted in yet"))};
+                           format_size(*limit), is_opted_in ? "opted in" : "not opted in yet"))};
 }
 
 }  // namespace spillway::doctor

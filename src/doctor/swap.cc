@@ -4,11 +4,12 @@
 #include <sys/sysinfo.h>
 #include <sys/utsname.h>
 
-#include "adviser/fence.h"
-#include "adviser/settings.h"
 #include "base/drop_pages.h"
 #include "base/text.h"
 #include "block/device_record.h"
+#include "container/cgroups/cgroup_files.h"
+#include "container/cgroups/hierarchy.h"
+#include "limits/label.h"
 #include "os/pid_file.h"
 #include "os/socket_reserve.h"
 #include "swap/folder.h"
@@ -29,7 +30,7 @@ std::string read_of_process(pid_t process, std::string_view file) {
 bool has_watchdog(pid_t server) {
   return std::ranges::any_of(
       list_folder(fmt::format("/proc/{}/task", server)).value_or({}), [](const Path& thread) {
-        return adviser::read_setting(thread / "comm") == swap::OomWatchdog::kThreadName;
+        return read_setting(thread / "comm") == swap::OomWatchdog::kThreadName;
       });
 }
 
@@ -57,7 +58,7 @@ Finding check_areas() {
       fmt::format("{} of {} is free", format_size(host.freeswap * host.mem_unit),
                   format_size(host.totalswap * host.mem_unit));
   return host.freeswap < host.totalswap / 8
-             ? warning(room + ", and containers wait when none is",
+             ? warning(room + ", and containers wait or are killed when none is",
                        "raise swap_size, which applies from the next time that swap is turned on")
              : good(room);
 }
@@ -138,21 +139,29 @@ Findings check_limit_on_sockets() {
 }
 
 Findings check_who_is_paged(const swap::Settings& settings) {
-  if (!settings.is_fenced()) {
-    return {settings.page_whole_host
-                ? good("it is open to the whole host, as page_whole_host asks")
+  if (settings.page_whole_host) {
+    return {good("it is open to the whole host, as page_whole_host asks")};
+  }
+  if (!folder::has(folder::kOn)) {
+    return {warning("`spillway swap off` has not finished", "run it again")};
+  }
+  if (!host_has_cgroup_v2()) {
+    return {settings.closes_version1_cgroups()
+                ? good("it is open only to the containers that are opted in")
                 : warning("any cgroup that reaches its limit is paged, opted in or not",
                           "in production, leave `modelled` unset")};
   }
-  if (!adviser::Fence(settings.agent_socket).has_upkeep()) {
-    return {warning("`spillway swap off` has not finished", "run it again")};
+  std::vector<std::string> open;
+  for (const char* unit : {"system.slice", "user.slice", "init.scope"}) {
+    if (read_setting(root_of_cgroups("memory") / unit / kSwapMax) == "max") {
+      open.emplace_back(unit);
+    }
   }
-  if (swap::count_areas() > settings.areas) {
-    return {
-        warning("the host's own swap is closed too, to all but the containers that are opted in",
-                "if others need swap, set page_whole_host; their pages then go to donors too")};
+  if (!open.empty()) {
+    return {warning(fmt::format("all in {} can be paged, opted in or not", fmt::join(open, ", ")),
+                    "give each MemorySwapMax=0")};
   }
-  return {good("it is open only to the containers that are opted in")};
+  return {good("it is open to the cgroups whose memory.swap.max allows it")};
 }
 
 }  // namespace
@@ -184,6 +193,13 @@ Findings check_swap_settings(const HostStatus& status, const Terms& terms) {
         warning(fmt::format("it still has its old {}", fmt::join(status.needs_swap_off, ", ")),
                 "once the agent has been restarted, run `spillway swap off`"));
   }
+  if (status.swap_allowed_bytes > status.swap_size_bytes && status.swap_size_bytes != 0) {
+    findings.push_back(
+        warning(fmt::format("the containers' allowances add up to more than its size of {}, so one "
+                            "can be killed for what another has taken",
+                            format_size(status.swap_size_bytes)),
+                "raise swap_size, or give each container a total or a smaller allowance"));
+  }
   if (std::min(terms.read_deadline, terms.refusal_grace) != Duration::max()) {
     findings.push_back(
         warning("it ignores read_deadline_seconds and refusal_grace_seconds, since the kernel "
@@ -201,7 +217,7 @@ Findings check_swap(const Path& agent_socket) {
                 : warning("it is off, so its server has not been checked",
                           "the next container turns it on, or is told why that fails")};
   }
-  if (adviser::agent_name(settings->agent_socket) != adviser::agent_name(agent_socket)) {
+  if (limits::agent_name(settings->agent_socket) != limits::agent_name(agent_socket)) {
     return {failed(fmt::format("a machine has one swap, and {} ({}) has it", settings->host,
                                settings->agent_socket.string()),
                    "stop that cluster, or run `spillway swap off`")};

@@ -1,1 +1,1 @@
-spillway_library(engine spillway_borrower spillway_container)
+spillway_library(engine spillway_borrower spillway_limits)

@@ -1,6 +1,15 @@
 #include "engine/attaching.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/sysinfo.h>
+
+#include <csignal>
+
+#include "control/client.h"
+#include "engine/ending.h"
+#include "engine/swap_in.h"
+#include "limits/meter.h"
+#include "limits/opt_in.h"
 
 namespace spillway::engine {
 namespace {
@@ -15,6 +24,62 @@ std::string shorten_ids(std::string name) {
     }
   }
   return name;
+}
+
+sigset_t block_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGTERM, SIGINT, SIGHUP}) {
+    sigaddset(&signals, signal);
+  }
+  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
+  std::signal(SIGPIPE, SIG_IGN);
+  return signals;
+}
+
+// One round misses what the program forks or moves meanwhile, and can then seem to find nothing.
+void swap_all_in(const Cgroup& cgroup) {
+  constexpr int kMostRounds = 32;
+  constexpr int kEmptyRoundsNeeded = 3;
+  for (int round = 0, empty = 0; round < kMostRounds && empty < kEmptyRoundsNeeded; ++round) {
+    empty = std::ranges::count_if(cgroup.processes(), swap_in) == 0 ? empty + 1 : 0;
+  }
+}
+
+// A resident size must go first, so the agent lets go before the pages come back.
+Status bring_home(const Cgroup& cgroup, const Path& agent, const AttachRequest& request) {
+  TRY_ASSIGN(const limits::Meter meter, limits::Meter::open(cgroup));
+  TRY(ask_restarting_agent<Detached>(agent, DetachRequest{request.cgroup, request.cgroup_id}));
+  swap_all_in(cgroup);
+  const uint64_t left = meter.usage().swapped;
+  if (left <= 2 * limits::kKernelCountBatch * ::get_nprocs()) {
+    return {};
+  }
+  TRY(ask_restarting_agent<Attached>(agent, request));
+  return failure("{} is still in swap, probably in files of a tmpfs that no process has mapped",
+                 format_size(left));
+}
+
+// Returns when the container has ended, or has been let go.
+void serve(const Cgroup& cgroup, const std::function<Status()>& let_go,
+           const sigset_t& stop_signals) {
+  const timespec interval{.tv_nsec = Duration(250ms).count()};
+  for (bool inhabited = false; true;) {
+    const bool empty = cgroup.is_empty();
+    if (empty && (inhabited || cgroup.removed())) {
+      spdlog::info("the container has ended");
+      return;
+    }
+    inhabited |= !empty;
+    if (::sigtimedwait(&stop_signals, nullptr, &interval) > 0) {
+      const Status outcome = let_go();
+      if (outcome) {
+        spdlog::info("every page is resident again; letting go");
+        return;
+      }
+      spdlog::error("cannot let go of the container: {}", outcome.error().message);
+    }
+  }
 }
 
 }  // namespace
@@ -39,35 +104,31 @@ Result<uint64_t> limit_of(const Cgroup& cgroup) {
   return failure("{} has no memory limit; set one first", cgroup.path().string());
 }
 
-sigset_t block_stop_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal : {SIGTERM, SIGINT, SIGHUP}) {
-    sigaddset(&signals, signal);
-  }
-  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
-  std::signal(SIGPIPE, SIG_IGN);
-  return signals;
-}
+Status attach(const AttachOptions& options, const std::function<void()>& attached) {
+  const Path& agent = options.borrower.agent_socket;
+  TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(options.cgroup));
+  TRY_ASSIGN(const Fd claim, cgroup.claim());
+  AttachRequest request = request_for(cgroup, options.borrower, Supervisor::kAttach);
+  request.pod = options.pod;
+  request.resident = options.sizes.resident;
+  request.total = options.sizes.total;
+  request.total_multiple = options.sizes.total_multiple;
 
-void serve(const Cgroup& cgroup, const Attachment& attachment, const sigset_t& stop_signals) {
-  const timespec interval{.tv_nsec = Duration(250ms).count()};
-  for (bool inhabited = false; true;) {
-    const bool empty = attachment.is_empty();
-    if (empty && (inhabited || cgroup.removed())) {
-      spdlog::info("the container has ended");
-      return;
-    }
-    inhabited |= !empty;
-    if (::sigtimedwait(&stop_signals, nullptr, &interval) > 0) {
-      const Status let_go = attachment.let_go();
-      if (let_go) {
-        spdlog::info("every page is resident again; letting go");
-        return;
-      }
-      spdlog::error("cannot let go of the container: {}", let_go.error().message);
-    }
+  const sigset_t stop_signals = block_stop_signals();
+  TRY(ask_restarting_agent<Attached>(agent, request));
+  spdlog::info("attached to {}", options.cgroup.string());
+  attached();
+  serve(
+      cgroup, [&] { return bring_home(cgroup, agent, request); }, stop_signals);
+
+  drop_dead_swap_cache(cgroup);
+  // It may have been removed, or be too full. But no later agent is to take it up.
+  const Result<Detached> answer =
+      ask_agent<Detached>(agent, DetachRequest{request.cgroup, request.cgroup_id});
+  if (!answer && answer.error().code == kAgentAway) {
+    (void)limits::opt_out(cgroup);
   }
+  return {};
 }
 
 }  // namespace spillway::engine

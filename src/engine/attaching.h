@@ -1,7 +1,5 @@
 #pragma once
 
-// The steps of `attach` that need no agent.
-
 #include <csignal>
 #include <functional>
 
@@ -16,15 +14,8 @@ std::string container_name(std::string given, const PodContainer& pod, const Pat
 // The cgroup's limit. It is an error to have none.
 Result<uint64_t> limit_of(const Cgroup& cgroup);
 
-// Gives the signals that ask `attach` to let go.
-sigset_t block_stop_signals();
-
-struct Attachment {
-  std::function<bool()> is_empty;
-  std::function<Status()> let_go;  // If it fails, the container is paged as before.
-};
-
-// Returns when the container has ended, or has been let go.
-void serve(const Cgroup& cgroup, const Attachment& attachment, const sigset_t& stop_signals);
+// Has a container paged until it ends or a signal has it let go. Calls `attached` once it is. It
+// blocks signals for good, and needs the process to have no thread that takes them.
+Status attach(const AttachOptions& options, const std::function<void()>& attached);
 
 }  // namespace spillway::engine

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "borrower/borrower.h"
+#include "control/messages.h"
 #include "engine/sizes.h"
 
 namespace spillway::engine {
@@ -19,8 +20,19 @@ struct RunOptions {
 struct AttachOptions {
   BorrowerOptions borrower;
   Path cgroup;
-  Path bundle;
+  PodContainer pod;
   Sizes sizes;
 };
+
+inline AttachRequest request_for(const Cgroup& cgroup, const BorrowerOptions& options,
+                                 Supervisor by) {
+  return {.cgroup = std::filesystem::absolute(cgroup.path()),
+          .cgroup_id = cgroup.id(),
+          .name = options.name,
+          .protection = options.protection ? options.protection->to_string() : "",
+          .borrow_limit = options.borrow_limit,
+          .disk_limit = options.disk_limit,
+          .supervisor = by};
+}
 
 }  // namespace spillway::engine

@@ -1,41 +1,125 @@
 #include "engine/running.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
+#include <nlohmann/json.hpp>
+
 #include "container/procfs.h"
+#include "container/supervision/job.h"
+#include "control/client.h"
+#include "engine/ending.h"
+#include "engine/supervision.h"
+#include "limits/holds.h"
 
 namespace spillway::engine {
 namespace {
 
 constexpr const char* kCgroupPrefix = "spillway-";
 
+struct FinishedJob {
+  Job::Outcome outcome;
+  Duration wall;
+  Supervision::Findings findings;
+};
+
 std::string format_report(const RunOptions& options, const FinishedJob& job) {
   const int status = job.outcome.wait_status;
+  const ContainerStats& stats = job.findings.stats;
   nlohmann::ordered_json report = {
       {"engine", "swap"},
       {"exit_status", WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status)},
       {"wall_seconds", to_seconds(job.wall)},
       {"job_cpu_seconds", to_seconds(job.outcome.cpu_time)},
-      {"limit_bytes", options.memory}};
+      {"limit_bytes", options.memory},
+      {"total_bytes", options.total},
+      {"peak_total_bytes", stats.peak_total_bytes},
+      {"killed_past_total", job.findings.killed_past_total},
+      {"peak_local_loan_bytes", stats.peak_loan_bytes},
+      {"faults", stats.faults},
+      {"paged_out_bytes", stats.paged_out_bytes},
+      {"paged_in_bytes", stats.paged_in_bytes},
+      {"peak_remote_bytes", stats.peak_swapped_bytes}};
   for (const char* key :
-       {"total_bytes", "peak_total_bytes", "killed_past_total", "peak_local_loan_bytes", "faults",
-        "first_touch_faults", "paged_out_bytes", "paged_in_bytes", "along_pointers_bytes",
-        "evicted_unchanged_bytes", "evicted_zero_bytes", "zero_filled_bytes", "peak_remote_bytes",
-        "lost_pages", "adoptions", "brakings", "pager_cpu_seconds", "cpu_cap_wait_seconds",
-        "pager_peak_rss_bytes"}) {
+       {"first_touch_faults", "along_pointers_bytes", "evicted_unchanged_bytes",
+        "evicted_zero_bytes", "zero_filled_bytes", "lost_pages", "adoptions", "brakings",
+        "pager_cpu_seconds", "cpu_cap_wait_seconds", "pager_peak_rss_bytes"}) {
     report[key] = nullptr;
   }
   for (const char* key : {"p50", "p99", "p999", "max", "total"}) {
     report["fault_wait_us"][key] = nullptr;
   }
-  report.update(job.figures);
   return report.dump(2) + "\n";
+}
+
+// Gives the wait status.
+Result<int> tell_of(const RunOptions& options, const FinishedJob& job) {
+  const auto& [stats, kill_reason, killed_past_total] = job.findings;
+  if (!kill_reason.empty()) {
+    spdlog::critical("{}", kill_reason);
+  }
+  if (stats.paged_out_bytes != 0 && ::isatty(STDERR_FILENO) != 0) {
+    const std::string summary = fmt::format(
+        "spillway: paged out {} and in {}, in {:.1f} s\n", format_size(stats.paged_out_bytes),
+        format_size(stats.paged_in_bytes), to_seconds(job.wall));
+    std::fputs(summary.c_str(), stderr);  // The terminal may have gone, and that is no error.
+  }
+  if (!options.report.empty()) {
+    TRY(write_file(options.report, format_report(options, job)));
+  }
+  return kill_reason.empty() ? job.outcome.wait_status : W_EXITCODE(128 + SIGKILL, 0);
+}
+
+// The memory of a process that has left the cgroup's list may not be freed yet. The freeing does
+// not even begin until advice that the agent is giving it has ended, which can wait for the device.
+void await_freeing_of_slots(const Cgroup& cgroup, const limits::Meter& meter) {
+  constexpr Duration kPatience = 2s;  // In which no slot is freed.
+  Instant deadline = Instant::max();
+  for (uint64_t least = UINT64_MAX; cgroup.has_pages_in_swap() && monotonic_now() < deadline;
+       std::this_thread::sleep_for(20ms)) {
+    if (const uint64_t swap = meter.charges().swap; swap < least) {
+      least = swap;
+      deadline = monotonic_now() + kPatience;
+    }
+  }
+}
+
+Result<int> run_in(const RunOptions& options, const Cgroup& cgroup) {
+  TRY_ASSIGN(const limits::Meter meter, limits::Meter::open(cgroup));
+  AttachRequest request = request_for(cgroup, options.borrower, Supervisor::kRun);
+  request.total = options.total;
+  TRY(ask_restarting_agent<Attached>(options.borrower.agent_socket, request));
+  const std::optional<limits::Label> label = limits::read_label(cgroup.folder());
+  if (!label) {
+    return failure("the agent is of an earlier release than this command; restart it");
+  }
+
+  const Instant start = monotonic_now();
+  // On version 2 memory.max, by which programs size themselves, is above the resident size.
+  const uint64_t shown =
+      options.total == 0 && cgroup.version() == 2 ? options.memory : options.total;
+  TRY_ASSIGN(Job job, Job::start(options.command, cgroup, shown));
+  if (!options.report.empty()) {
+    job.count_all_cpu_time();
+  }
+  Supervision supervision(cgroup, meter, *label);
+  const FinishedJob finished{job.wait({.have_ended = [&] { return cgroup.is_empty(); },
+                                       .processes = [&] { return cgroup.processes(); }}),
+                             monotonic_now() - start, supervision.finish()};
+
+  drop_dead_swap_cache(cgroup);
+  await_freeing_of_slots(cgroup, meter);
+  if (cgroup.has_pages_in_swap()) {
+    // The agent does this too, but later, and on version 1 a reader of those pages cannot wait.
+    limits::lift_limit_of_job(cgroup);
+    limits::lift_holds(cgroup, *label);
+  }
+  return tell_of(options, finished);
 }
 
 }  // namespace
 
-Result<int> in_new_cgroup(const RunOptions& options,
-                          const std::function<Result<int>(const Cgroup&)>& body) {
+Result<int> run(const RunOptions& options) {
   if (!options.report.empty()) {
     TRY(write_file(options.report, ""));  // Better to fail now than after the job.
   }
@@ -43,22 +127,12 @@ Result<int> in_new_cgroup(const RunOptions& options,
              Cgroup::create(kCgroupPrefix + unique_name_of(::getpid()), options.memory));
   cgroup.remove_abandoned_siblings(kCgroupPrefix);
   const Result<Fd> claim = cgroup.claim();
-  const Result<int> wait_status = claim ? body(cgroup) : claim.error();
-  // One whose job has left files in swap stays, until the adviser removes it.
+  const Result<int> wait_status = claim ? run_in(options, cgroup) : claim.error();
+  // One whose job has left files in swap stays, until the agent removes it.
   const Status removed = cgroup.has_pages_in_swap() ? Status() : cgroup.remove();
   TRY(wait_status);
   TRY(removed);
   return *wait_status;
-}
-
-Result<int> finish(const RunOptions& options, const FinishedJob& job) {
-  if (::isatty(STDERR_FILENO) != 0) {
-    std::fputs(job.summary.c_str(), stderr);  // The terminal may have gone, and that is no error.
-  }
-  if (!options.report.empty()) {
-    TRY(write_file(options.report, format_report(options, job)));
-  }
-  return job.killed ? W_EXITCODE(128 + SIGKILL, 0) : job.outcome.wait_status;
 }
 
 }  // namespace spillway::engine

@@ -1,28 +1,12 @@
 #pragma once
 
-// The steps of `run` that come before and after its job.
-
-#include <nlohmann/json.hpp>
-
-#include "container/supervision/job.h"
 #include "engine/options.h"
 
 namespace spillway::engine {
 
-// Makes the job's cgroup, holds its claim while `body` runs, and removes it. Gives what that gave.
-Result<int> in_new_cgroup(const RunOptions& options,
-                          const std::function<Result<int>(const Cgroup&)>& body);
-
-struct FinishedJob {
-  Job::Outcome outcome;
-  Duration wall;
-  bool killed = false;  // By Spillway.
-  std::string summary;  // A line for a terminal, or nothing.
-  // The keys of the report that are known. The others are null.
-  nlohmann::ordered_json figures;
-};
-
-// Prints the summary and writes the report, where they are wanted. Gives the wait status.
-Result<int> finish(const RunOptions& options, const FinishedJob& job);
+// Runs the command in a new cgroup until all that it started has ended, and writes any report.
+// Gives the wait status that our own caller should see. It blocks signals for good, and needs the
+// process to have no thread that takes them.
+Result<int> run(const RunOptions& options);
 
 }  // namespace spillway::engine

@@ -13,18 +13,13 @@ Status Sizes::check(uint64_t configured) const {
                    format_size(kSmallestResident), format_size(configured));
   }
   if (total != 0 && total < configured) {
-    return failure("--total includes the cgroup's limit, so it cannot be less");
+    return failure("the total includes the container's limit of {}, so it cannot be less",
+                   format_size(configured));
   }
   if (total_multiple > kLargestMultiple) {
     return failure("--total-multiple must be at most {}", kLargestMultiple);
   }
   return {};
-}
-
-std::string describe_kill_past_total(uint64_t used, uint64_t total) {
-  return fmt::format(
-      "killing the container: it uses {} here and elsewhere together, and its total is {}",
-      format_size(used), format_size(total));
 }
 
 }  // namespace spillway::engine

@@ -18,20 +18,6 @@ struct Sizes {
   uint64_t resident = 0;        // The configured limit is then the total.
 
   Status check(uint64_t configured) const;
-
-  bool has_total() const { return total != 0 || total_multiple != 0 || resident != 0; }
-  uint64_t total_for(uint64_t configured) const {
-    return has_total() ? std::max({configured, total, configured * total_multiple})
-                       : Cgroup::kUnlimited;
-  }
-  uint64_t resident_for(uint64_t configured) const {
-    return resident == 0 ? configured : std::min(resident, configured);
-  }
-
-  bool operator==(const Sizes&) const = default;
 };
-
-// For the log, and for the container's owner.
-std::string describe_kill_past_total(uint64_t used, uint64_t total);
 
 }  // namespace spillway::engine

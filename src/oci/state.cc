@@ -48,12 +48,8 @@ Result<NewContainer> read_state(std::string_view json) {
       return NewContainer{.process = state.process};
     }
   }
-  request.process = state.process;
-  if (read_pod_container(state.annotations).empty()) {
-    request.name = state.id;
-  } else {
-    request.bundle = state.bundle;
-  }
+  request.pod = read_pod_container(state.annotations);
+  request.name = request.pod.empty() ? state.id : "";
   return NewContainer{.process = state.process, .request = request};
 }
 

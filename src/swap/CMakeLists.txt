@@ -1,1 +1,1 @@
-spillway_library(swap spillway_adviser spillway_block spillway_borrower spillway_control spillway_sweep)
+spillway_library(swap spillway_block spillway_borrower spillway_limits spillway_sweep)

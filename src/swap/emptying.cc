@@ -5,10 +5,10 @@
 #include <thread>
 
 #include "base/text.h"
+#include "limits/fit.h"
 #include "os/memory_gauge.h"
 #include "os/pid_file.h"
 #include "swap/folder.h"
-#include "swap/full_cgroups.h"
 #include "swap/kernel_swap.h"
 #include "swap/renewal.h"
 #include "swap/server_control.h"
@@ -91,7 +91,7 @@ Status empty_areas(const Devices& devices, Stranded stranded) {
     home = swap_off.wait(kSwapOffPatience, meanwhile);
   }
   if (!home && home.error().code == ENOMEM) {
-    TRY(check_pages_fit_their_cgroups());
+    TRY(limits::check_pages_fit_their_cgroups());
     return failure("{}; make room on the host, and try again", home.error().message);
   }
   return home;
@@ -110,7 +110,7 @@ Status check_pages_can_come_home(const Devices& devices, Stranded stranded) {
   }
   // Pages that do not fit go on to any area that the host has besides.
   if (count_areas() == nodes.size()) {
-    TRY(check_pages_fit_their_cgroups());
+    TRY(limits::check_pages_fit_their_cgroups());
   }
   return check_pages_fit_the_host(nodes, stranded);
 }

@@ -52,9 +52,6 @@ Status create(const Settings& settings) {
     TRY(write_file(kMountedByUs, ""));
   }
   TRY(replace_file(kSettings, settings.to_string()));
-  // The adviser reads it, and may wait for swap. Only to look up a missing file takes the folder's
-  // lock, which a standby needs to take over.
-  TRY(open_file(kHostSettings, O_WRONLY | O_CREAT, 0600));
   for (uint32_t area = 0; area < settings.areas; ++area) {
     TRY(make_directories(device_of(area)));
     TRY(make_directories(volume_of(area)));

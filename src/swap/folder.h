@@ -15,6 +15,8 @@ inline const Path kProgram = kRoot / "spillway-swap";
 inline const Path kServerPid = kRoot / "server.pid";
 inline const Path kStandbyPid = kRoot / "standby.pid";
 inline const Path kRenewalPid = kRoot / "renewal.pid";
+// Locked by a renewal for as long as it has all areas off.
+inline const Path kEmptyingPid = kRoot / "emptying.pid";
 inline const Path kRenewalSigns = kRoot / "renewal-signs";
 // The agent's note of which containers ran when no ended one had left many pages.
 inline const Path kSettled = kRoot / "settled";

@@ -2,8 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "adviser/compressed_tier.h"
-#include "adviser/fence.h"
+#include "container/cgroups/cgroup_files.h"
 #include "os/kernel_settings.h"
 #include "swap/folder.h"
 
@@ -17,7 +16,7 @@ void tune(const Path& file, std::string_view value) {
     return;
   }
   if (const Status set = KernelSettings(folder::kHostSettings).impose(file, value); !set) {
-    spdlog::warn("paging may be slower: {}", set.error().message);
+    spdlog::warn("a setting for paging stays as it is: {}", set.error().message);
   }
 }
 
@@ -39,23 +38,27 @@ void allow_huge_pages(uint64_t size) {
 
 void tune_host(const Settings& settings) {
   allow_huge_pages(settings.huge_page_size);
+  // MGLRU can give up on a cgroup, and kill, before it has swapped anything. See journal/gate.md.
+  tune("/sys/kernel/mm/lru_gen/enabled", "0x0000");
+  const Path zswap = "/sys/module/zswap/parameters";
+  tune(zswap / "enabled", settings.compressed_tier ? "Y" : "N");
   if (settings.compressed_tier) {
-    adviser::CompressedTier::claim_zswap(KernelSettings(folder::kHostSettings));
+    tune(zswap / "shrinker_enabled", "Y");  // Or cold pages would stay in the container's limit.
   }
 }
 
 bool lacks_swappiness() {
-  return read_kernel_setting(kHostSwappiness) == "0" && adviser::host_has_cgroup_v2();
+  return read_kernel_setting(kHostSwappiness) == "0" && host_has_cgroup_v2();
 }
 
-// Behind the fence it reaches only containers, so they get the kernel's default.
+// Where it reaches only containers, they get the kernel's default.
 Status ensure_swappiness(const Settings& settings) {
   if (!lacks_swappiness()) {
     return {};
   }
   spdlog::warn("raising vm.swappiness until swap is turned off, since at 0 no page can leave");
   return KernelSettings(folder::kHostSettings)
-      .impose(kHostSwappiness, settings.is_fenced() ? "60" : "1");
+      .impose(kHostSwappiness, settings.page_whole_host || settings.modelled ? "1" : "60");
 }
 
 void restore_host() {

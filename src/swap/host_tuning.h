@@ -6,7 +6,7 @@
 // them, and journal/larger-folios.md has what they gain.
 namespace spillway::swap {
 
-// Call it once the folder has been created. These only make paging quicker, so one that this kernel
+// Call it once the folder has been created. One that this kernel
 // lacks is left out, and one that it refuses is logged.
 void tune_host(const Settings& settings);
 // On cgroup v2 with a vm.swappiness of 0, no page can leave a container that is at its limit.

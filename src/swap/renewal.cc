@@ -10,15 +10,15 @@
 #include <span>
 #include <thread>
 
-#include "adviser/fence.h"
+#include "container/cgroups/cgroup_files.h"
+#include "limits/fit.h"
+#include "limits/holds.h"
 #include "os/local_socket.h"
 #include "os/pid_file.h"
 #include "os/swap_safety.h"
 #include "os/threads.h"
 #include "swap/folder.h"
-#include "swap/full_cgroups.h"
 #include "swap/kernel_swap.h"
-#include "swap/limit_keeper.h"
 #include "swap/pool_room.h"
 #include "swap/renewal_signs.h"
 
@@ -26,9 +26,8 @@ namespace spillway::swap {
 namespace {
 
 constexpr Duration kRenewalTick = 5ms;
-constexpr Duration kReadsWaitLapses = 200ms;
 constexpr Duration kFullPoolCheckInterval = 100ms;
-constexpr Duration kTimeToFreeze = 10s;
+constexpr Duration kTimeToMakeRoom = 10s;
 constexpr uint64_t kSpareRoomDivisor = 4;
 
 std::atomic<bool> renewal_must_stop = false;
@@ -86,7 +85,8 @@ class Renewal {
             ? 0
             : estimate_pool_room(settings_, moving * nodes_.size()).value_or(UINT64_MAX);
     if (room <= moving) {
-      TRY(is_version2_ ? check_pages_fit_present_limits(in_each) : check_pages_fit_their_cgroups());
+      TRY(is_version2_ ? limits::check_pages_fit_present_limits(in_each)
+                       : limits::check_pages_fit_their_cgroups());
       return 1;
     }
     TRY_ASSIGN(const size_t width, width_that_slots_allow());
@@ -107,22 +107,26 @@ class Renewal {
   }
 
   // The returning pages have to stay, and the writes that swapoff waits for have to fail. Cgroup
-  // v1's limit forbids that. But when no area is left, the adviser freezes the containers and lets
-  // them pass it.
+  // v1's limit forbids that. So there all areas are emptied at once, with the limits of jobs
+  // lifted.
   void go_on_in_a_full_pool() {
     has_lacked_room_ = true;
     uint64_t returning = 0;
     for (const Emptying& emptying : emptyings_) {
       returning += emptying.has_ended ? 0 : used_in(emptying.area);
     }
-    if (check_pages_fit_present_limits(returning) && (is_version2_ || takes_all_)) {
+    if (limits::check_pages_fit_present_limits(returning) && (is_version2_ || takes_all_)) {
       signs_.writes_may_fail_until = monotonic_now() + 2 * kFullPoolCheckInterval;
     } else if (is_version2_) {
       renewal_must_stop = true;  // The kernel would kill at that limit.
     }
     if (!is_version2_ && !takes_all_ && !renewal_must_stop && !folder::has(folder::kUnreachable) &&
-        connect_local(settings_.agent_socket, 0s) && check_pages_fit_their_cgroups()) {
+        connect_local(settings_.agent_socket, 0s) && limits::check_pages_fit_their_cgroups()) {
       takes_all_ = true;
+      if (Result<Fd> claim = claim_pid_file(folder::kEmptyingPid)) {
+        emptying_claim_ = *std::move(claim);
+      }
+      limits::lift_all_holds(settings_.agent_socket);
       for (uint32_t area = 0; area < nodes_.size(); ++area) {
         begin_emptying(area);
       }
@@ -130,7 +134,6 @@ class Renewal {
   }
 
   Status renew_together(std::span<const uint32_t> areas) {
-    LimitKeeper limits(settings_.agent_socket);
     std::ranges::for_each(areas, std::bind_front(&Renewal::begin_emptying, this));
     Status outcome;
     for (Instant next_check{}; !emptyings_.empty(); std::this_thread::sleep_for(kRenewalTick)) {
@@ -138,7 +141,7 @@ class Renewal {
         go_on_in_a_full_pool();
         next_check = monotonic_now() + kFullPoolCheckInterval;
       }
-      steer(limits.push_back(!signs_.lacks_room()));
+      interrupt_if_called_off();
       if (std::ranges::all_of(emptyings_, &Emptying::has_ended)) {
         outcome = turn_emptied_areas_on();
       }
@@ -172,7 +175,7 @@ class Renewal {
       if (::swapoff(node.c_str()) == 0) {
         return {};
       }
-      const Duration patience = takes_all_ || signs_.lacks_room() ? kTimeToFreeze : 1s;
+      const Duration patience = takes_all_ || signs_.lacks_room() ? kTimeToMakeRoom : 1s;
       if (errno != EINTR && (errno != ENOMEM || refused_for >= patience)) {
         return errno_failure("empty {}", node.string());
       }
@@ -181,10 +184,8 @@ class Renewal {
     return failure("the renewal of the swap areas was called off");
   }
 
-  void steer(bool reads_must_wait) {
+  void interrupt_if_called_off() {
     for (Emptying& emptying : emptyings_) {
-      signs_.reads_wait_until.at(emptying.area) =
-          reads_must_wait && !emptying.has_ended ? monotonic_now() + kReadsWaitLapses : Instant();
       if (renewal_must_stop) {
         ::pthread_kill(emptying.thread.native_handle(), SIGINT);
       }
@@ -205,8 +206,9 @@ class Renewal {
   const Settings settings_;
   const std::vector<Path> nodes_;  // By the areas' numbers.
   RenewalSigns& signs_;
-  const bool is_version2_ = adviser::host_has_cgroup_v2();
+  const bool is_version2_ = host_has_cgroup_v2();
   std::list<Emptying> emptyings_;
+  Fd emptying_claim_;  // While it lasts, the agent leaves the limits lifted.
   bool has_lacked_room_ = false;
   std::atomic<bool> takes_all_ = false;  // Then none comes on before the last is off.
 };

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <memory>
 
@@ -13,16 +12,11 @@ namespace spillway::swap {
 // What the server and a renewal tell each other, in a file that both map. Each is a time at which
 // it lapses, so a process that dies leaves nothing to undo.
 struct RenewalSigns {
-  static constexpr size_t kMostAreas = 32;
-
   // From the server: some area's page-outs have been waiting for room for seconds.
   std::atomic<Instant> lacks_room_until;
   // From the renewal: the containers have room for the pages that come back, so those page-outs
   // may fail.
   std::atomic<Instant> writes_may_fail_until;
-  // From the renewal: this area's pages come back faster than others leave.
-  std::array<std::atomic<Instant>, kMostAreas> reads_wait_until;
-
   bool lacks_room() const { return monotonic_now() < lacks_room_until.load(); }
 
   static Result<std::shared_ptr<RenewalSigns>> map() {

@@ -27,7 +27,7 @@ struct Settings {
   // container. See journal/swap-server.md.
   bool modelled = false;
   bool is_fenced_though_modelled = false;  // See journal/bug-991-modelled-swap-paged-bystanders.md.
-  // Leaves swap open to every cgroup, so that the host itself can use more than its memory. Off
+  // Says that any cgroup may be paged, so that the host itself can use more than its memory. Off
   // because system services would then wait for donors too; turn it on for a host that is given
   // over to one job. See journal/swap-fence.md.
   bool page_whole_host = false;
@@ -35,8 +35,8 @@ struct Settings {
   // program that touches its memory sparsely then takes more, and can be killed for it. Set it to
   // 64 KiB on a host that has no such program. journal/larger-folios.md has the gain.
   uint64_t huge_page_size = 0;
-  // Keeps pages that shrink well in zswap, inside their container's limit. Without read-ahead that
-  // took DuckDB from 1.54 to 1.29. Off because with it six engines gained nothing: 1.50 against
+  // Turns the kernel's zswap on in front of the areas. Without read-ahead, a tier of that kind took
+  // DuckDB from 1.54 to 1.29. Off because with read-ahead six engines gained nothing: 1.50 against
   // 1.51. Try it where donors are far away. See journal/compressed-tier.md.
   bool compressed_tier = false;
   // The agent's settings that a volume takes only when it is made, by their names.
@@ -45,7 +45,9 @@ struct Settings {
   // The names of the agent's settings in which `wanted` differs.
   std::vector<std::string> changes_in(const Settings& wanted) const;
   Result<Protection> protection() const;
-  bool is_fenced() const { return (!modelled || is_fenced_though_modelled) && !page_whole_host; }
+  bool closes_version1_cgroups() const {
+    return (!modelled || is_fenced_though_modelled) && !page_whole_host;
+  }
   uint64_t area_size() const { return round_down(size / areas, kHugePageSize); }
 
   // One line of JSON, with the format's version.

@@ -1,37 +1,39 @@
 #include "swap/stuck_endings.h"
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 
 #include <csignal>
 
+#include "container/cgroups/cgroup.h"
 #include "container/procfs.h"
 #include "os/pidfd.h"
 #include "os/threads.h"
-#include "swap/folder.h"
 
 namespace spillway::swap {
 namespace {
 
 constexpr Duration kEndingsCheckInterval = 500ms;
+constexpr Duration kTimeForADisk = 100ms;  // One that only waits for that has gone on by then.
 
+bool has_writes_under_way(pid_t thread) {
+  const Result<Cgroup> cgroup = Cgroup::open(Cgroup::path_of(thread).value_or(Path()));
+  return cgroup && cgroup->breakdown().writeback != 0;
+}
+
+// The kernel removes a cgroup only once every write to its files has ended, and some reclaim.
+bool is_removing_a_cgroup(pid_t thread) {
+  const SleepingCall call = sleeping_call(thread).value_or(SleepingCall());
+  return call.number == SYS_rmdir ||
+         (call.number == SYS_unlinkat && (call.arguments[2] & AT_REMOVEDIR) != 0);
+}
+
+// A killed thread that waits for something else, such as a read, would only cost the others their
+// writes. So its cgroup must have some under way.
 bool is_stuck_in_ending(pid_t thread) {
-  const std::optional<TaskStat> stat = thread_stat(thread);
-  if (!stat || stat->state != 'D') {
-    return false;
-  }
-  const std::string stack = read_file(proc_path(thread, "stack")).value_or("");
-  const auto is_in = [&](const char* function) {
-    return stack.find(function) != std::string::npos;
-  };
-  // Whether it sends a write, waits for one to end, or waits for the lock of a page that does. One
-  // that another device holds up would only cost the others their writes.
-  constexpr std::array kWaysToSwap = {"try_to_free_", "shmem_", "swap", "migrat"};
-  // A page's lock is also held while it is being read, and no failed write ends that.
-  const bool may_be_reading = !is_in("try_to_free_") && !is_in("writeback") &&
-                              !is_in("submit_bio") && folder::has(folder::kUnreachable);
-  return (is_in("cgroup_rmdir") && is_in("kernfs_drain")) ||
-         (std::ranges::any_of(kWaysToSwap, is_in) && !may_be_reading &&
-          is_pending_for(thread, SIGKILL));
+  return thread_stat(thread).value_or(TaskStat()).state == 'D' &&
+         (is_pending_for(thread, SIGKILL) ? has_writes_under_way(thread)
+                                          : is_removing_a_cgroup(thread));
 }
 
 bool has_stuck_ending(pid_t process) {
@@ -56,6 +58,10 @@ void start_freeing_stuck_endings(WriteTerms& terms) {
       std::vector<pid_t> stuck;
       if (terms.have_stood_still.exchange(false)) {
         std::ranges::copy_if(all_processes(), std::back_inserter(stuck), has_stuck_ending);
+      }
+      if (!stuck.empty()) {
+        std::this_thread::sleep_for(kTimeForADisk);
+        std::erase_if(stuck, std::not_fn(has_stuck_ending));
       }
       terms.an_ending_is_stuck = !stuck.empty();
       std::ranges::for_each(stuck, take_memory_from);

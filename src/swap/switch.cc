@@ -2,9 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "adviser/fence.h"
-#include "adviser/homecoming.h"
-#include "adviser/settings.h"
+#include "limits/fit.h"
+#include "limits/holds.h"
 #include "os/local_socket.h"
 #include "os/pid_file.h"
 #include "swap/folder.h"
@@ -12,7 +11,7 @@
 #include "swap/kernel_swap.h"
 #include "swap/renewal.h"
 #include "swap/server_control.h"
-#include "swap/unit_limits.h"
+#include "swap/version1_fence.h"
 #include "sweep/kernel_slot_reader.h"
 
 namespace spillway::swap {
@@ -42,34 +41,16 @@ bool is_served() {
          !folder::has(folder::kClosed);
 }
 
-// All that can fail in turning the swap off. No container is let go of yet.
+// All that can fail in turning the swap off.
 Status turn_areas_off(const Settings& settings, const Devices& devices, Stranded stranded) {
   TRY(check_pages_can_come_home(devices, stranded));
   ::unlink(folder::kOn.c_str());
-  const adviser::Homecoming homecoming(settings.agent_socket);
-  tell_systemd_of_raised_limits(adviser::find_records(settings.agent_socket));
+  limits::lift_all_holds(settings.agent_socket);
   Status home = bring_pages_home(devices, stranded);
   if (!home && is_served() && swap_on_all(devices)) {
-    // Until the areas are marked as on, this cannot be held up by a write that lacks room.
-    if (!connect_local(settings.agent_socket, 0s)) {
-      homecoming.call_off();
-    }
     (void)turn_areas_on(settings);
   }
   return home;
-}
-
-void release_containers(const Settings& settings) {
-  const adviser::Fence fence(settings.agent_socket);
-  if (settings.is_fenced()) {
-    fence.end_upkeep();
-  }
-  const std::vector<adviser::Record> containers = adviser::find_records(settings.agent_socket);
-  adviser::release_all(settings.agent_socket);
-  tell_systemd_of_raised_limits(containers);
-  if (settings.is_fenced()) {
-    fence.lift();
-  }
 }
 
 Status turn_off_locked(Stranded stranded) {
@@ -78,7 +59,9 @@ Status turn_off_locked(Stranded stranded) {
   TRY_ASSIGN(const Fd claim, claim_pid_file(folder::kOffPid));
   TRY(turn_areas_off(settings, devices, stranded));
   TRY(write_file(folder::kClosed, ""));  // From here on, recover() finishes what a kill leaves.
-  release_containers(settings);
+  if (settings.closes_version1_cgroups()) {
+    reopen_version1_cgroups();
+  }
   TRY(stop_server());
   restore_host();
   for (const auto& device : devices) {
@@ -87,16 +70,13 @@ Status turn_off_locked(Stranded stranded) {
   return folder::remove();
 }
 
-Status turn_areas_on_for_containers() {
+Status turn_lost_areas_on() {
   TRY_ASSIGN(const Settings settings, folder::read_settings());
   TRY(ensure_swappiness(settings));
-  if (!is_served() || is_renewing() || adviser::find_records(settings.agent_socket).empty() ||
-      (folder::has(folder::kOn) && !has_lost_an_area())) {
+  if (!is_served() || is_renewing() || (folder::has(folder::kOn) && !has_lost_an_area())) {
     return {};
   }
-  spdlog::warn(
-      "turning swap areas on again, since containers need them; `spillway swap off` lets go of "
-      "those first");
+  spdlog::warn("turning swap areas on again; to turn them off, run `spillway swap off`");
   return turn_areas_on(settings);
 }
 
@@ -106,7 +86,7 @@ Status recover_locked(const Path& asking = {}) {
     return {};
   }
   if (folder::has_server() && !folder::has(folder::kClosed)) {
-    return turn_areas_on_for_containers();
+    return turn_lost_areas_on();
   }
   TRY_ASSIGN(const Settings settings, folder::read_settings());
   TRY_ASSIGN(Devices devices, open_devices(settings));
@@ -124,7 +104,8 @@ Status recover_locked(const Path& asking = {}) {
 Result<bool> is_unused(const Settings& settings) {
   TRY_ASSIGN(const Devices devices, open_devices(settings));
   TRY_ASSIGN(const std::vector<Path> nodes, nodes_that_are_on(devices));
-  return occupancy_of(nodes).used == 0 && adviser::find_records(settings.agent_socket).empty();
+  return occupancy_of(nodes).used == 0 && limits::find_labelled(settings.agent_socket).empty() &&
+         !limits::is_any_allowance_in_use();
 }
 
 // Takes up a swap that exists. If its settings are outdated and nobody uses it, it is turned off.
@@ -135,7 +116,6 @@ Status take_up(const Settings& wanted) {
         "a machine has one swap, and {} ({}) has it; stop that cluster, or run `spillway swap off`",
         present.host, present.agent_socket.string());
   }
-  TRY(present.is_fenced() ? adviser::Fence(present.agent_socket).start_upkeep() : Status());
   TRY(upgrade_server());
   TRY(end_renewal());
   TRY_ASSIGN(present, folder::read_settings());  // The new server may have added to them.
@@ -150,6 +130,7 @@ Status take_up(const Settings& wanted) {
     spdlog::warn("the swap is in use, so these settings apply only after `spillway swap off`: {}",
                  fmt::join(changes, ", "));
   }
+  tune_host(present);  // An earlier release may have made it.
   return turn_areas_on(present);
 }
 
@@ -174,8 +155,8 @@ Status turn_on(const Settings& wanted) {
   const Settings settings = with_renewable_areas(wanted);
   TRY(folder::create(settings));
   Status on = create_devices_and_server(settings);
-  if (on && settings.is_fenced()) {
-    on = adviser::Fence(settings.agent_socket).raise();
+  if (on && settings.closes_version1_cgroups()) {
+    on = close_version1_cgroups();
   }
   if (on) {
     tune_host(settings);
@@ -194,7 +175,7 @@ Status turn_off(Stranded stranded, const Path& only_of) {
   }
   TRY_ASSIGN(const Settings present, folder::read_settings());
   const bool is_meant =
-      only_of.empty() || adviser::agent_name(only_of) == adviser::agent_name(present.agent_socket);
+      only_of.empty() || limits::agent_name(only_of) == limits::agent_name(present.agent_socket);
   return is_meant ? turn_off_locked(stranded) : Status();
 }
 
@@ -216,7 +197,6 @@ bool is_being_turned_off() {
 
 Status recover() {
   TRY_ASSIGN(const Fd lock, folder::lock());
-  give_unit_limits_back();
   return recover_locked();
 }
 

@@ -11,9 +11,9 @@ namespace spillway::swap {
 // stay unless nobody uses it. If it is another host's, the error names that.
 Status turn_on(const Settings& settings);
 
-// Brings every page home, lets the paged containers go with room for theirs, and removes the
-// server, the devices and the folder. If it fails, the containers stay paged. A swap that is off
-// already is fine. Given an agent's socket, it leaves any other host's swap alone.
+// Brings every page home, and removes the server, the devices and the folder. It changes no owner's
+// limit, and fails if the pages do not fit. A swap that is off already is fine. Given an agent's
+// socket, it leaves any other host's swap alone.
 Status turn_off(Stranded stranded, const Path& only_of = {});
 
 // Whether somebody else has turned an area off, as with `swapoff -a`. turn_on() mends that.
@@ -24,8 +24,8 @@ bool is_being_turned_off();
 
 // If the server and its standby have both died: starts another where the transport allows it, and
 // turns the swap off if it does not, or if the host was a modelled one and is gone.
-// Finishes a turn_off() that was killed after its last page had come. Otherwise, while any
-// container is paged, turns on the areas that are off.
+// Finishes a turn_off() that was killed after its last page had come. Otherwise turns on the
+// areas that are off.
 Status recover();
 
 }  // namespace spillway::swap

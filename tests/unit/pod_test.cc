@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "agent/attach_scope.h"
 #include "oci/annotations.h"
 
 namespace spillway {
@@ -43,24 +42,6 @@ TEST(PodAnnotations, AContainersNameIsAMistakeOutsideAPod) {
   const auto wishes = oci::read_wishes({{"spillway.memory/query", "4Gi"}});
   ASSERT_FALSE(wishes);
   EXPECT_THAT(wishes.error().message, testing::HasSubstr("spillway.memory/query"));
-}
-
-TEST(AttachScope, TellsQosClassesApartUnderBothCgroupDrivers) {
-  const auto taken_by = [](std::string_view qos_class) {
-    AttachScope scope;
-    EXPECT_TRUE(scope.select_pods(qos_class));
-    std::string taken;
-    for (const Path cgroup :
-         {"kubepods.slice/kubepods-burstable.slice/pod.slice/a", "kubepods/burstable/pod1/b",
-          "kubepods.slice/kubepods-pod2.slice/c", "kubepods/pod3/d"}) {
-      taken += scope.request_for(cgroup) ? cgroup.filename().string() : "";
-    }
-    return taken;
-  };
-  EXPECT_EQ(taken_by("burstable"), "ab");
-  EXPECT_EQ(taken_by("guaranteed"), "cd");
-  EXPECT_EQ(taken_by("all"), "abcd");
-  EXPECT_FALSE(AttachScope().select_pods("besteffort"));
 }
 
 }  // namespace

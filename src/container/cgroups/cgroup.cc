@@ -191,7 +191,8 @@ MemoryBreakdown Cgroup::breakdown() const {
           .faults = field("\ntotal_pgfault ", "\npgfault "),
           .major_faults = field("\ntotal_pgmajfault ", "\npgmajfault "),
           .name_caches = field("\ntotal_slab_reclaimable ", "\nslab_reclaimable "),
-          .kernel = field("\ntotal_kernel ", "\nkernel ") + field("\ntotal_sock ", "\nsock ")};
+          .kernel = field("\ntotal_kernel ", "\nkernel ") + field("\ntotal_sock ", "\nsock "),
+          .sockets = field("\ntotal_sock ", "\nsock ")};
 }
 
 bool Cgroup::has_pages_in_swap() const {
@@ -218,19 +219,6 @@ Status Cgroup::set_limit(uint64_t bytes) const {
     }
   }
   return {};
-}
-
-void Cgroup::drop_caches(uint64_t bytes) const {
-  (void)write_file(here_ / (version_ == 2 ? "memory.reclaim" : "memory.force_empty"),
-                   version_ == 2 ? fmt::format("{} swappiness=0", bytes) : "1");
-}
-
-bool Cgroup::is_frozen() const {
-  return read_file(here_ / "cgroup.freeze").value_or("").starts_with('1');
-}
-
-Status Cgroup::set_frozen(bool frozen) const {
-  return write_file(here_ / "cgroup.freeze", frozen ? "1" : "0");
 }
 
 Result<Fd> Cgroup::claim() const {

@@ -29,6 +29,7 @@ struct MemoryBreakdown {
   uint64_t major_faults = 0;  // Likewise.
   uint64_t name_caches = 0;   // Version 2 only: the kernel's caches, as of names and inodes.
   uint64_t kernel = 0;        // Version 2 only: all the kernel's memory, with those and sockets.
+  uint64_t sockets = 0;       // Version 2 only.
 };
 
 // A cgroup of the memory controller, version 1 or 2, with everything beneath it. A handle only:
@@ -67,14 +68,6 @@ class Cgroup {
   bool has_pages_in_swap() const;
   std::optional<uint64_t> limit() const;
   Status set_limit(uint64_t bytes) const;
-
-  // Has the kernel drop cached files, names and inodes: on version 2 about `bytes` of them, and on
-  // version 1 all. It can take as long as writing them back does.
-  void drop_caches(uint64_t bytes) const;
-
-  // Version 2 only.
-  bool is_frozen() const;
-  Status set_frozen(bool frozen) const;
 
   // Fails if another process has claimed the cgroup. The claim lasts as long as the descriptor.
   Result<Fd> claim() const;

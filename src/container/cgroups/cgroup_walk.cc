@@ -3,6 +3,10 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <set>
+
+#include "container/cgroups/hierarchy.h"
+
 namespace spillway {
 namespace {
 
@@ -68,6 +72,24 @@ Status walk_beneath(const Path& top, const std::function<void(const Path&)>& ent
 Status for_each_cgroup(const Path& top, const std::function<void(const Path&)>& visit) {
   visit(top);
   return walk_beneath(top, visit, [](const Fd&, const std::string&) {});
+}
+
+std::vector<Path> find_cgroups(const std::function<bool(const Path&)>& is_wanted) {
+  std::vector<Path> found;
+  std::set<ino_t> seen;  // A cgroup can show in several mounts.
+  for (const CgroupMount& mount : cgroup_mounts_of(::getpid(), "memory").value_or({})) {
+    (void)for_each_cgroup(mount.point, [&](const Path& cgroup) {
+      struct stat status {};
+      if (is_wanted(cgroup) && ::stat(cgroup.c_str(), &status) == 0 &&
+          seen.insert(status.st_ino).second) {
+        std::error_code nameless;
+        if (Path path = std::filesystem::canonical(cgroup, nameless); !nameless) {
+          found.push_back(std::move(path));
+        }
+      }
+    });
+  }
+  return found;
 }
 
 Status remove_cgroups(const Path& top) {

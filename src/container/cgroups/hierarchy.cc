@@ -9,7 +9,6 @@
 
 #include "base/text.h"
 #include "container/procfs.h"
-#include "os/threads.h"
 
 namespace spillway {
 namespace {
@@ -55,19 +54,6 @@ Result<Membership> membership_of(pid_t process, std::string_view controller) {
   return unified;
 }
 
-// A path that is outside the reader's cgroup namespace begins with some "..".
-int levels_up(std::string_view path) {
-  return static_cast<int>(std::ranges::count(split(path, '/'), ".."));
-}
-
-int depth_of(std::string_view path) {
-  return static_cast<int>(split(path, '/').size()) - 2 * levels_up(path);
-}
-
-bool may_name(std::string_view path, const Path& directory) {
-  return directory.native().ends_with(path.substr(levels_up(path) * std::strlen("/..")));
-}
-
 Result<std::vector<CgroupMount>> mounts_showing(const Membership& member, const Path& mountinfo) {
   TRY_ASSIGN(const std::string mounts, read_file(mountinfo));
   std::vector<CgroupMount> found;
@@ -96,28 +82,6 @@ Result<Path> cgroup_of(pid_t process, std::string_view controller) {
                    member.controller.empty() ? "version 2" : controller);
   }
   return mounts.front().cgroup;
-}
-
-// The kernel gives a cgroup's path as it is in the namespace of the thread that asks. The process
-// can move between two looks, so the namespaces are compared by the path of our own cgroup.
-std::optional<int> depth_in_cgroup_namespace(pid_t process, const Path& cgroup,
-                                             std::string_view controller) {
-  std::optional<int> depth;
-  start_thread("cgroup-ns", [&] {
-    const auto member = membership_of(process, controller);
-    const auto own = membership_of(::gettid(), controller);
-    const Fd theirs = open_or_nothing(proc_path(process, "ns/cgroup"), O_RDONLY);
-    if (!member || !own || !may_name(member->cgroup, cgroup) ||
-        ::setns(theirs.get(), CLONE_NEWCGROUP) < 0) {
-      return;
-    }
-    const auto member_inside = membership_of(process, controller);
-    const auto own_inside = membership_of(::gettid(), controller);
-    if (member_inside && own_inside && levels_up(member_inside->cgroup) == 0) {
-      depth = depth_of(member->cgroup) - depth_of(own->cgroup) + depth_of(own_inside->cgroup);
-    }
-  }).join();
-  return depth;
 }
 
 Result<std::vector<CgroupMount>> cgroup_mounts_of(pid_t process, std::string_view controller) {

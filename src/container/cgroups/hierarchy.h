@@ -15,11 +15,6 @@ namespace spillway {
 // that, in the hierarchy of version 2.
 Result<Path> cgroup_of(pid_t process, std::string_view controller = {});
 
-// How many levels the directory `cgroup` is beneath the root of the process's own cgroup namespace.
-// Nothing if it is not beneath that, if the process has left it, or if this cannot be found out.
-std::optional<int> depth_in_cgroup_namespace(pid_t process, const Path& cgroup,
-                                             std::string_view controller);
-
 struct CgroupMount {
   Path point;
   Path cgroup;  // At or beneath the mount point.

@@ -1,0 +1,1 @@
+spillway_library(limits spillway_container spillway_control)

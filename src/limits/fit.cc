@@ -1,0 +1,63 @@
+#include "limits/fit.h"
+
+#include <fmt/ranges.h>
+
+#include "container/cgroups/cgroup_files.h"
+#include "container/cgroups/cgroup_walk.h"
+#include "limits/label.h"
+#include "limits/meter.h"
+
+namespace spillway::limits {
+namespace {
+
+// Empty unless the cgroup's pages do not fit its limit.
+std::string describe_if_full(const Path& path, uint64_t returning_bytes) {
+  const Result<Cgroup> cgroup = Cgroup::open(path);
+  const Result<Meter> meter = cgroup ? Meter::open(*cgroup) : cgroup.error();
+  if (!meter) {
+    return "";
+  }
+  const Usage usage = meter->usage();
+  const uint64_t limit = cgroup->limit().value_or(Cgroup::kUnlimited);
+  if (usage.swapped == 0 || usage.needed <= limit + minus_or_zero(usage.swapped, returning_bytes)) {
+    return "";
+  }
+  return fmt::format(
+      "the cgroup {} has {} in swap and a limit of {}: raise its {} above {}, or end its processes",
+      path.string(), format_size(usage.swapped), format_size(limit),
+      cgroup->limit_file().filename().string(), format_size(usage.needed));
+}
+
+Status check_pages_fit(const std::vector<Path>& cgroups, uint64_t returning_bytes) {
+  std::vector<std::string> causes;
+  for (const Path& cgroup : cgroups) {
+    if (std::string cause = describe_if_full(cgroup, returning_bytes); !cause.empty()) {
+      causes.push_back(std::move(cause));
+    }
+  }
+  return causes.empty() ? Status() : failure("{}; then try again", fmt::join(causes, "; "));
+}
+
+}  // namespace
+
+Status check_pages_fit_their_cgroups() {
+  const auto keeps_its_limit = [](const Path& cgroup) {
+    return !read_label(cgroup).value_or(Label()).is_job();
+  };
+  return check_pages_fit(find_cgroups(keeps_its_limit), UINT64_MAX);
+}
+
+Status check_pages_fit_present_limits(uint64_t returning_bytes) {
+  return check_pages_fit(find_cgroups([](const Path&) { return true; }), returning_bytes);
+}
+
+bool is_any_allowance_in_use() {
+  const auto uses_one = [](const Path& cgroup) {
+    const uint64_t allowance = read_limit(cgroup / kSwapMax);
+    return allowance != 0 && allowance < Cgroup::kUnlimited &&
+           read_setting(cgroup / "cgroup.events") == "1";
+  };
+  return !find_cgroups(uses_one).empty();
+}
+
+}  // namespace spillway::limits

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/result.h"
+
+// Whether the pages that are in swap could come home. For those that do not fit their cgroup's
+// limit, swapoff kills the cgroup's processes, or fails with ENOMEM. The error names each such
+// cgroup, and the remedy.
+namespace spillway::limits {
+
+// If all come home, after lift_all_holds().
+Status check_pages_fit_their_cgroups();
+
+// If no more than `returning_bytes` do, and nothing is lifted.
+Status check_pages_fit_present_limits(uint64_t returning_bytes);
+
+// Whether some cgroup with processes relies on a swap allowance, though it may have no page out.
+bool is_any_allowance_in_use();
+
+}  // namespace spillway::limits

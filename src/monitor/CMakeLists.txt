@@ -1,0 +1,1 @@
+spillway_library(monitor spillway_engine spillway_policy)

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <set>
+
+#include "base/clock.h"
+#include "os/file.h"
+
+namespace spillway::monitor {
+
+// Finds the containers that have opted in by a swap allowance alone, on cgroup v2. Such a one is
+// the topmost cgroup, other than a slice, that has a limit and an allowance with an end.
+class Finder {
+ public:
+  struct Options {
+    // Beneath this, a cgroup with a limit, processes of its own and an allowance with no end is a
+    // container too, and is given one with an end. Empty for nowhere.
+    Path attach_under;
+    uint32_t total_multiple = 0;
+  };
+
+  explicit Finder(Options options);
+
+  // Readable when there may be news. Call is_due() then.
+  const Fd& events() const { return inotify_; }
+
+  bool is_due(Instant now);
+  Instant next_search() const { return next_search_; }
+
+  // It leaves out the labelled ones.
+  std::set<Path> search();
+
+ private:
+  void search_beneath(const Path& parent, std::set<Path>& found);
+  bool is_container(const Path& cgroup, uint64_t allowance) const;
+
+  const Options options_;
+  const Path root_;
+  const Fd inotify_;
+  std::set<int> watches_;
+  Instant rests_until_{};
+  Instant next_search_{};
+};
+
+}  // namespace spillway::monitor

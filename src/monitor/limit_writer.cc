@@ -1,0 +1,103 @@
+#include "monitor/limit_writer.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <atomic>
+#include <thread>
+
+#include "base/size.h"
+#include "base/text.h"
+#include "container/cgroups/cgroup_files.h"
+#include "os/swap_safety.h"
+
+namespace spillway::monitor {
+namespace {
+
+// A called loan has 2 s to leave, and one thread reclaims about half a GiB a second.
+constexpr uint64_t kMostWriterThreads = 4;
+constexpr uint64_t kBytesForEachWriterThread = 16 * kMiB;
+// Cgroup v1 takes a lower limit only once usage is under it, so a busy container needs short steps.
+constexpr uint64_t kLoweringStep = 512 * kKiB;
+constexpr uint64_t kGrowthDuringAWrite = 4 * kMiB;
+constexpr Duration kRestAfterRefusal = 5ms;
+
+const char* written_file_on(int cgroup_version) {
+  return cgroup_version == 2 ? kMemoryHigh : kMemoryLimit;
+}
+
+}  // namespace
+
+// The threads have descriptors of their own, so they can use no Cgroup.
+struct LimitWriter::Shared {
+  const Path path;
+  const uint64_t id;
+  const int version;
+  std::atomic<uint64_t> wanted = 0;
+  std::atomic<unsigned> threads = 0;
+  std::atomic<bool> is_abandoned = false;
+
+  void lower() const {
+    const Fd file = open_or_nothing(path / written_file_on(version), O_WRONLY);
+    struct stat folder {};
+    if (!file || ::stat(path.c_str(), &folder) < 0 || folder.st_ino != id) {
+      return;
+    }
+    while (!is_abandoned) {
+      const uint64_t step = next_step();
+      const std::string text = format_limit(step);
+      if (::pwrite(file.get(), text.data(), text.size(), 0) >= 0) {
+        if (step == wanted) {
+          return;
+        }
+      } else if (errno == ENODEV) {
+        return;
+      } else {
+        std::this_thread::sleep_for(kRestAfterRefusal);
+      }
+    }
+  }
+
+  uint64_t next_step() const {
+    if (version == 2) {
+      return wanted;
+    }
+    const uint64_t usage = to_number(read_setting(path / "memory.usage_in_bytes"));
+    return std::max(wanted.load(), minus_or_zero(usage, kLoweringStep));
+  }
+};
+
+LimitWriter::LimitWriter(const Cgroup& cgroup)
+    : cgroup_(cgroup), shared_(new Shared{cgroup.path(), cgroup.id(), cgroup.version()}) {}
+
+LimitWriter::~LimitWriter() {
+  shared_->is_abandoned = true;
+}
+
+uint64_t LimitWriter::read() const {
+  return read_limit(cgroup_.folder() / written_file_on(cgroup_.version()));
+}
+
+bool LimitWriter::is_busy() const {
+  return shared_->threads != 0;
+}
+
+void LimitWriter::set(uint64_t bytes) {
+  shared_->wanted = bytes;
+  const uint64_t usage = cgroup_.usage();
+  if (usage + kGrowthDuringAWrite <= bytes || (cgroup_.version() == 1 && bytes >= read())) {
+    (void)write_limit(cgroup_.folder() / written_file_on(cgroup_.version()), bytes);
+    return;
+  }
+  const uint64_t threads =
+      std::min(minus_or_zero(usage, bytes) / kBytesForEachWriterThread + 1, kMostWriterThreads);
+  while (shared_->threads < threads) {
+    ++shared_->threads;
+    start_thread_that_may_wait_for_swap("limit-writer", [shared = shared_] {
+      shared->lower();
+      --shared->threads;
+    });
+  }
+}
+
+}  // namespace spillway::monitor

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+
+#include "container/cgroups/cgroup.h"
+
+namespace spillway::monitor {
+
+// Writes a cgroup's memory.high, or on cgroup v1 its limit, without waiting. To lower either, the
+// writer must reclaim, and may wait for swap for ever. So passing threads do that.
+// Calls must not overlap, and the cgroup must outlive this.
+class LimitWriter {
+ public:
+  explicit LimitWriter(const Cgroup& cgroup);
+  LimitWriter(const LimitWriter&) = delete;
+  ~LimitWriter();
+
+  // What the file holds now.
+  uint64_t read() const;
+
+  // The file comes to hold the last value that was set, and the cgroup to fit under it if it can.
+  void set(uint64_t bytes);
+
+  // While it is, the file may hold an earlier value, or a step on the way.
+  bool is_busy() const;
+
+ private:
+  struct Shared;
+
+  const Cgroup& cgroup_;
+  const std::shared_ptr<Shared> shared_;
+};
+
+}  // namespace spillway::monitor
