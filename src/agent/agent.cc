@@ -148,11 +148,9 @@ Status Agent::start_lending() {
 
 void Agent::start_swap() {
   swap_.emplace(loop_, config_.swap, swap_fitness_);
-  // Other hosts take the machine's swap only when asked, but an allowance alone does not ask.
-  const bool is_wanted_now =
-      !config_.attach_scope.empty() ||
-      (!config_.swap.modelled && (config_.names_engine || config_.swap.page_whole_host));
-  if (is_wanted_now) {
+  // An allowance alone does not ask for swap. But modelled hosts share one machine, and take its
+  // swap only when asked.
+  if (!config_.swap.modelled || !config_.attach_scope.empty()) {
     is_starting_ = !swap::folder::is_created();
     // Each container that asks is told again if this fails.
     swap_->need_swap([this](const Status&) { is_starting_ = false; });

@@ -14,6 +14,11 @@ class SwapFitness {
   // started. It fails only if the settings say `engine = "swap"`.
   Status take_privileges();
 
+  // Then it goes on trying to turn swap on. Any other host may be meant only to lend.
+  bool is_meant_to_page() const {
+    return !config_.attach_scope.empty() || (config_.names_engine && !config_.swap.modelled);
+  }
+
   // Errors give remedies.
   Status check() const;
   // The same but for the kubelet and other daemons, which take a search of all processes.

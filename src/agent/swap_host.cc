@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration kServerCheckInterval = 500ms;
 constexpr Duration kUseCheckInterval = 5s;
+constexpr Duration kFitnessCheckInterval = 5s;
 
 bool swap_has_lost_its_server() {
   return swap::folder::is_created() && !swap::folder::has_server();
@@ -60,9 +61,13 @@ void SwapHost::need_swap(Done done) {
 // A swap that is on already needs its server, whatever the host has become.
 void SwapHost::turn_on(Done done) {
   server_check_->set(loop_.now() + kServerCheckInterval);
-  if (const Status fit = is_ours() && swap::count_areas() != 0 ? Status() : fitness_.check();
-      !fit) {
-    spdlog::error("this host lends, but pages no container: {}", fit.error().message);
+  const Status fit = is_ours() && swap::count_areas() != 0 ? Status() : fitness_.check();
+  const std::string obstacle = fit ? "" : fit.error().message;
+  if (std::exchange(obstacle_, obstacle) != obstacle && !fit) {
+    spdlog::warn("this host lends, but pages no container: {}", obstacle);
+  }
+  if (!fit) {
+    next_fitness_check_ = loop_.now() + kFitnessCheckInterval;
     return done(fit);
   }
   run(turning_on_, {"on", "--settings", settings_.to_string()}, std::move(done));
@@ -124,6 +129,9 @@ void SwapHost::check_server() {
   if (next_use_check_ <= loop_.now() && turning_on_.pid == 0 && turning_off_.pid == 0 &&
       is_ours() && !fitness_.check_hosts_own_swap()) {
     turn_off_if_unused();
+  }
+  if (!obstacle_.empty() && next_fitness_check_ <= loop_.now() && fitness_.is_meant_to_page()) {
+    turn_on([](const Status&) {});
   }
   if (turning_on_.pid == 0 && is_ours() && needs_recovery()) {
     run(recovering_, {"recover"}, [](const Status&) {});

@@ -72,6 +72,8 @@ class SwapHost {
   Command turning_on_;
   Command turning_off_;
   Instant next_use_check_;
+  std::string obstacle_;  // Why the last attempt to turn swap on was not made.
+  Instant next_fitness_check_{};
   Command recovering_;
   Command renewing_;
   std::unique_ptr<Timer> server_check_;

@@ -6,8 +6,11 @@
 #include "base/removed_pager.h"
 #include "cli/commands.h"
 #include "cli/paging.h"
+#include "container/cgroups/cgroup_files.h"
+#include "container/cgroups/hierarchy.h"
 #include "engine/running.h"
 #include "os/log.h"
+#include "os/spawn.h"
 
 namespace spillway {
 namespace {
@@ -32,6 +35,36 @@ int end_like(int wait_status) {
   return 128 + signal;
 }
 
+// A packaged host closes its login sessions to swap. So from one that has no limit to escape, this
+// command starts anew in a scope of its own. Returns if that is not called for.
+Status leave_closed_session() {
+  const Path own = Cgroup::path_of(::getpid()).value_or(Path());
+  const Path sessions = root_of_cgroups("memory") / "user.slice";
+  if (read_setting(sessions / kSwapMax) != "0" ||
+      !own.native().starts_with((sessions / "").native())) {
+    return {};
+  }
+  for (Path above = own; above != sessions.parent_path(); above = above.parent_path()) {
+    if (read_limit(above / kMemoryMax) != Cgroup::kUnlimited) {
+      return {};
+    }
+  }
+  TRY_ASSIGN(const std::string line, read_file("/proc/self/cmdline"));
+  std::vector<std::string> words = {"systemd-run",
+                                    "--scope",
+                                    "--quiet",
+                                    "--collect",
+                                    "--slice=spillway.slice",
+                                    "--property=Delegate=yes",
+                                    "--",
+                                    std::filesystem::read_symlink("/proc/self/exe")};
+  for (size_t at = line.find('\0') + 1; at < line.size(); at += words.back().size() + 1) {
+    words.emplace_back(line.c_str() + at);
+  }
+  ::execvp("systemd-run", to_argv(words).data());
+  return errno_failure("run systemd-run");
+}
+
 Result<int> run_job(RunOptions options) {
   if (options.memory < kSmallestLimit) {
     return failure("--memory must be at least {}", format_size(kSmallestLimit));
@@ -43,6 +76,7 @@ Result<int> run_job(RunOptions options) {
   if (options.borrower.name.empty()) {
     options.borrower.name = Path(options.command.front()).filename();
   }
+  TRY(leave_closed_session());
   TRY_ASSIGN(const int wait_status, engine::run(options));
   return end_like(wait_status);
 }

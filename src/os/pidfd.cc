@@ -41,13 +41,4 @@ Status send_signal(const Fd& pidfd, int signal) {
   return {};
 }
 
-Result<Fd> copy_descriptor_of(pid_t pid, int descriptor) {
-  TRY_ASSIGN(const Fd process, open_pidfd(pid));
-  Fd copy(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), descriptor, 0)));
-  if (!copy) {
-    return errno_failure("take descriptor {} from process {}", descriptor, pid);
-  }
-  return copy;
-}
-
 }  // namespace spillway

@@ -21,7 +21,4 @@ bool await_exit(const Fd& pidfd, Duration patience);
 
 Status send_signal(const Fd& pidfd, int signal);
 
-// A copy of one of the process's descriptors.
-Result<Fd> copy_descriptor_of(pid_t pid, int descriptor);
-
 }  // namespace spillway

@@ -10,7 +10,4 @@ namespace spillway {
 // Starts a program as spawn_independent() does, without output, and waits for it. Fails unless its
 // status is zero.
 Status run_to_end(const std::vector<std::string>& words);
-// The same, and gives what it has printed.
-Result<std::string> output_of(const std::vector<std::string>& words);
-
 }  // namespace spillway
