@@ -184,7 +184,8 @@ void Container::lift_holds(bool lifts_jobs_limit) {
   }
   limits::lift_holds(cgroup_, label_);
   if (writer_.is_busy() && (lifts_limit || cgroup_.version() == 2)) {
-    writer_.set(wanted_hold_ = Cgroup::kUnlimited);
+    wanted_hold_ = Cgroup::kUnlimited;
+    writer_.set(wanted_hold_, LimitWriter::Pace::kAtOnce);
   }
   has_margin_ = false;
 }
@@ -247,7 +248,7 @@ void Container::write_hold(uint64_t bytes) {
       writer_.is_busy() ? bytes != wanted_hold_ : bytes != present || is_overfilled;
   if (is_needed && (bytes > present || options_.has_swap())) {
     wanted_hold_ = bytes;
-    writer_.set(bytes);
+    writer_.set(bytes, has_margin_ ? LimitWriter::Pace::kAtOnce : LimitWriter::Pace::kInSteps);
   }
 }
 

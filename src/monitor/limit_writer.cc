@@ -18,7 +18,9 @@ namespace {
 constexpr uint64_t kMostWriterThreads = 4;
 constexpr uint64_t kBytesForEachWriterThread = 16 * kMiB;
 // Cgroup v1 takes a lower limit only once usage is under it, so a busy container needs short steps.
-constexpr uint64_t kLoweringStep = 512 * kKiB;
+constexpr uint64_t kStepOnVersion1 = 512 * kKiB;
+// On cgroup v2 each thread would otherwise reclaim the whole excess.
+constexpr uint64_t kStepOnVersion2 = 4 * kMiB;
 constexpr uint64_t kGrowthDuringAWrite = 4 * kMiB;
 constexpr Duration kRestAfterRefusal = 5ms;
 
@@ -34,10 +36,11 @@ struct LimitWriter::Shared {
   const uint64_t id;
   const int version;
   std::atomic<uint64_t> wanted = 0;
+  std::atomic<Pace> pace = Pace::kAtOnce;
   std::atomic<unsigned> threads = 0;
   std::atomic<bool> is_abandoned = false;
 
-  void lower() const {
+  void lower() {
     const Fd file = open_or_nothing(path / written_file_on(version), O_WRONLY);
     struct stat folder {};
     if (!file || ::stat(path.c_str(), &folder) < 0 || folder.st_ino != id) {
@@ -46,24 +49,30 @@ struct LimitWriter::Shared {
     while (!is_abandoned) {
       const uint64_t step = next_step();
       const std::string text = format_limit(step);
-      if (::pwrite(file.get(), text.data(), text.size(), 0) >= 0) {
-        if (step == wanted) {
-          return;
-        }
-      } else if (errno == ENODEV) {
+      const bool is_written = ::pwrite(file.get(), text.data(), text.size(), 0) >= 0;
+      if (is_written ? step == wanted : errno == ENODEV) {
         return;
-      } else {
+      }
+      if (!is_written) {
         std::this_thread::sleep_for(kRestAfterRefusal);
+      } else if (version == 2 && read_usage() >= step + kStepOnVersion2) {
+        pace = Pace::kAtOnce;  // Nothing leaves, so no further step would be lower.
       }
     }
   }
 
+  uint64_t read_usage() const {
+    return to_number(
+        read_setting(path / (version == 2 ? "memory.current" : "memory.usage_in_bytes")));
+  }
+
   uint64_t next_step() const {
-    if (version == 2) {
+    if (pace == Pace::kAtOnce) {
       return wanted;
     }
-    const uint64_t usage = to_number(read_setting(path / "memory.usage_in_bytes"));
-    return std::max(wanted.load(), minus_or_zero(usage, kLoweringStep));
+    const uint64_t step =
+        minus_or_zero(read_usage(), version == 2 ? kStepOnVersion2 : kStepOnVersion1);
+    return std::max(wanted.load(), std::min(step, read_limit(path / written_file_on(version))));
   }
 };
 
@@ -82,7 +91,8 @@ bool LimitWriter::is_busy() const {
   return shared_->threads != 0;
 }
 
-void LimitWriter::set(uint64_t bytes) {
+void LimitWriter::set(uint64_t bytes, Pace pace) {
+  shared_->pace = pace;
   shared_->wanted = bytes;
   const uint64_t usage = cgroup_.usage();
   if (usage + kGrowthDuringAWrite <= bytes || (cgroup_.version() == 1 && bytes >= read())) {
@@ -90,7 +100,9 @@ void LimitWriter::set(uint64_t bytes) {
     return;
   }
   const uint64_t threads =
-      std::min(minus_or_zero(usage, bytes) / kBytesForEachWriterThread + 1, kMostWriterThreads);
+      pace == Pace::kAtOnce ? 1
+                            : std::min(minus_or_zero(usage, bytes) / kBytesForEachWriterThread + 1,
+                                       kMostWriterThreads);
   while (shared_->threads < threads) {
     ++shared_->threads;
     start_thread_that_may_wait_for_swap("limit-writer", [shared = shared_] {

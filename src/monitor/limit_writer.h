@@ -11,6 +11,9 @@ namespace spillway::monitor {
 // Calls must not overlap, and the cgroup must outlive this.
 class LimitWriter {
  public:
+  // In steps, several threads share the work, but the file holds other values on the way.
+  enum class Pace : uint8_t { kAtOnce, kInSteps };
+
   explicit LimitWriter(const Cgroup& cgroup);
   LimitWriter(const LimitWriter&) = delete;
   ~LimitWriter();
@@ -19,7 +22,7 @@ class LimitWriter {
   uint64_t read() const;
 
   // The file comes to hold the last value that was set, and the cgroup to fit under it if it can.
-  void set(uint64_t bytes);
+  void set(uint64_t bytes, Pace pace);
 
   // While it is, the file may hold an earlier value, or a step on the way.
   bool is_busy() const;

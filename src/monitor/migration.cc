@@ -220,12 +220,12 @@ bool Migration::settle(Debt& debt, bool has_swap) {
   if (limit != debt.own_limit && std::ranges::count(debt.imposed_limits, limit) != 0) {
     if (cgroup.usage() > limits::margin_under(debt.own_limit) && limit > debt.own_limit &&
         has_swap && debt.own_high && debt.writer.read() > limits::margin_under(debt.own_limit)) {
-      debt.writer.set(limits::margin_under(debt.own_limit));
+      debt.writer.set(limits::margin_under(debt.own_limit), LimitWriter::Pace::kAtOnce);
       return false;
     }
     if (cgroup.usage() > debt.own_limit) {
       if (has_swap && cgroup.version() == 1 && !debt.is_pod) {
-        debt.writer.set(debt.own_limit);
+        debt.writer.set(debt.own_limit, LimitWriter::Pace::kAtOnce);
       }
       return false;
     }
@@ -236,7 +236,7 @@ bool Migration::settle(Debt& debt, bool has_swap) {
   if (debt.own_high == Cgroup::kUnlimited) {
     (void)limits::note_margin(cgroup.folder(), Cgroup::kUnlimited);  // The monitor moves it on.
   } else if (debt.own_high && debt.writer.read() != *debt.own_high) {
-    debt.writer.set(*debt.own_high);
+    debt.writer.set(*debt.own_high, LimitWriter::Pace::kAtOnce);
     return false;
   }
   remove_attribute(cgroup.folder(), debt.attribute);

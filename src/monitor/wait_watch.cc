@@ -31,7 +31,8 @@ WaitWatch::Wait WaitWatch::follow(const Cgroup& cgroup, const limits::Usage& usa
   if (!writes_stand_still && !seen.is_short_of_swap) {
     had_room_at_ = now;
   }
-  if (usage.major_faults != last.major_faults || usage.swapped == 0) {
+  if (usage.major_faults != last.major_faults || usage.swapped != last.swapped ||
+      usage.swapped == 0) {
     threads_checked_at_ = now;
     waits_for_a_page_ = false;
   } else if (now - threads_checked_at_ >= kWaitWorthTelling) {
