@@ -184,7 +184,7 @@ void LocalLoans::check_deadline(Account& account) {
       spdlog::info("{} has given its local loan back", account.name);
     }
   } else if (account.due == Instant::max()) {
-    // An earlier agent lent it, and the adviser does not know that it now has a deadline.
+    // An earlier agent lent it, and the monitor does not know that it now has a deadline.
     account.due = clock_.now() + kLoanDeadline;
     account.call_is_open = account.must_be_told = true;
   } else if (clock_.now() > account.due && !account.overdue) {
@@ -235,7 +235,7 @@ void LocalLoans::set_grant(Account& account, uint64_t bytes) {
   if (bytes == account.granted) {
     return;
   }
-  account.loan.held = account.outstanding();  // Until the adviser says otherwise.
+  account.loan.held = account.outstanding();  // Until the monitor says otherwise.
   account.granted = bytes;
   if (account.loan.held > bytes) {
     account.due = std::min(account.due, clock_.now() + kLoanDeadline);

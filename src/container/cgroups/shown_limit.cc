@@ -85,7 +85,7 @@ Status cover_if_present(const Fd& folder, const char* name, std::string_view con
 }
 
 // Some runtimes follow /proc/self/cgroup, and some read only the top of the mount. Several take the
-// lesser of memory.max and memory.high, which the adviser sets.
+// lesser of memory.max and memory.high, which holds the resident size.
 Status cover_limits(const std::vector<CgroupMount>& mounts, uint64_t bytes) {
   const std::string limit = fmt::format("{}\n", bytes);
   for (const CgroupMount& mount : mounts) {
