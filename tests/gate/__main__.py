@@ -48,7 +48,7 @@ def print_table(outcomes):
 def main():
     parser = argparse.ArgumentParser(prog="python3 -m gate", description=__doc__)
     parser.add_argument("--protected", action="store_true",
-                        help="only the trials with memory.high and without MGLRU, and with a reader of memory.stat")
+                        help="the agent protects each job, as it would a container; otherwise all settings are tried without it")
     parser.add_argument("--rounds", type=int, default=1, help="how many times to run each trial")
     parser.add_argument("--seed", type=int, default=1, help="for the order of the trials")
     parser.add_argument("--series", choices=SERIES, default="promised", help="see trials.py")
@@ -58,7 +58,7 @@ def main():
     options.logs.mkdir(parents=True, exist_ok=True)
     trials = SERIES[options.series]() * options.rounds
     if options.protected:
-        trials = [replace(trial, stat_reader=True) for trial in trials if trial.high and not trial.mglru]
+        trials = [replace(trial, protected=True) for trial in trials if trial.high and not trial.mglru]
     outcomes = []
     with ProcessPoolExecutor(options.guests) as pool:
         guests = {pool.submit(run_trials, own, options.logs / f"{number}.log"): number

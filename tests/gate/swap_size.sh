@@ -5,12 +5,11 @@
 # crowd_out DEVICE: the neighbour fills a tmpfs file from that. Returns the job's status.
 crowd_out() {
   local neighbour
-  echo n >/sys/kernel/mm/lru_gen/enabled
-  start_job neighbour 64M 60M 128M "dd if=$1 of=/dev/shm/neighbour bs=1M count=170"
+  start_job neighbour 64M max 128M "dd if=$1 of=/dev/shm/neighbour bs=1M count=170"
   neighbour=$job
   await_limit
   LONGEST_STALL_SECONDS=120 await_standstill
-  start_job job 64M 60M 64M "burst private 88 4"
+  start_job job 64M max 64M "burst private 88 4"
   await_limit
   await_standstill
   grep SwapFree /proc/meminfo

@@ -1,4 +1,4 @@
-"""A slice of the gate that gives the same answer every time: one processor, no MGLRU, memory.high, and private pages.
+"""A slice of the gate that gives the same answer every time: one processor, and private pages.
 
 `python3 -m gate` runs all of it. See journal/gate.md.
 """
@@ -20,7 +20,8 @@ KILLED = 128 + signal.SIGKILL
 def test_a_stall_kills_only_under_the_least_limit(kernel, tmp_path):
     def stall(threads, huge_pages, limit_mib=None):
         return Trial(kernel, processors=1, mglru=False, huge_pages=huge_pages, high=not limit_mib, fault="stopped",
-                     job="private", threads=threads, limit_mib=limit_mib or least_limit_mib(threads, huge_pages))
+                     job="private", threads=threads, limit_mib=limit_mib or least_limit_mib(threads, huge_pages),
+                     protected=not limit_mib)
 
     trials = [stall(1, False, limit_mib=8), stall(1, True), stall(32, False)]
     too_small, huge, many = run_trials(trials, tmp_path / "console")

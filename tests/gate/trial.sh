@@ -1,7 +1,8 @@
 # shellcheck shell=dash
-# The guest's side of the gate. Spillway supplies only the swap: each job runs in a plain cgroup that the
-# agent knows nothing of, under limits that are written once.
+# The guest's side of the gate. Each job runs in a plain cgroup, under limits that are written once,
+# and starts at once, without waiting for the agent to find it.
 dmesg -n 1 # The serial console is slow enough to cause stalls.
+echo y >/sys/kernel/mm/lru_gen/enabled
 spillway run --memory 16M -- true # A host of `cluster up` has no swap before its first container.
 
 # Longer than the 2 s for which memory.high puts a thread to sleep.
@@ -93,24 +94,16 @@ await_merging() {
   echo "merging is off"
 }
 
-# That brings the counts up to date from which the classic lists choose what to scan.
-read_stat() {
-  while [ -d "$cgroup" ]; do
-    read -r _ <"$cgroup/memory.stat"
-    usleep 100000
-  done 2>/dev/null
-}
-
-# trial NUMBER MGLRU HUGE_PAGES FAULT MEMORY_MAX MEMORY_HIGH MEMORY_SWAP_MAX COMMAND [COMPANION]
+# trial NUMBER MGLRU HUGE_PAGES FAULT MEMORY_MAX MEMORY_HIGH MEMORY_SWAP_MAX COMMAND
+# With "-" for MGLRU, that stays as Spillway has set it.
 trial() {
   local status writeback=0
-  echo "$2" >/sys/kernel/mm/lru_gen/enabled
+  [ "$2" = - ] || echo "$2" >/sys/kernel/mm/lru_gen/enabled
   echo "$3" >/sys/kernel/mm/transparent_hugepage/enabled
   await_merging
   dmesg -c >/dev/null
   case $4 in stopped | slow | killed) server STOP ;; esac
   start_job "trial$1" "$5" "$6" "$7" "$8"
-  "${9:-true}" &
   "fault_$4"
   [ "$4" = none ] || { end_growth; server CONT; }
   wait "$job"

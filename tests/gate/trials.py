@@ -40,7 +40,7 @@ class Trial:
     job: str  # A kind of burst.cc's, or one of REAL_PROGRAMS.
     threads: int
     limit_mib: int
-    stat_reader: bool = False  # Somebody reads the cgroup's memory.stat ten times a second.
+    protected: bool = False  # By the agent, which then decides on MGLRU and memory.high.
 
     def command(self):
         if self.job in REAL_PROGRAMS:
@@ -50,12 +50,17 @@ class Trial:
         return f"burst {self.job} {size} {self.threads}"
 
     def line(self, number):
-        """Its call in trial.sh. The allowance is over twice what the job can need."""
+        """Its call in trial.sh. The allowance is over twice what the job can need.
+
+        The agent does not take a cgroup whose allowance has no end for a container.
+        """
         limit = self.limit_mib * MIB
-        return shlex.join(map(str, [
-            "trial", number, "y" if self.mglru else "n", "always" if self.huge_pages else "never", self.fault,
-            limit, int(limit * (1 - HIGH_MARGIN)) if self.high else "max", 3 * limit, self.command(),
-            *["read_stat"] * self.stat_reader]))
+        if self.protected:
+            mglru, high, allowance = "-", "max", 3 * limit
+        else:
+            mglru, high, allowance = "ny"[self.mglru], int(limit * (1 - HIGH_MARGIN)) if self.high else "max", "max"
+        return shlex.join(map(str, ["trial", number, mglru, "always" if self.huge_pages else "never", self.fault,
+                                    limit, high, allowance, self.command()]))
 
 
 def _settings():

@@ -8,7 +8,7 @@ import tempfile
 from pathlib import Path
 
 from .cgroup import MOUNT, V2, Cgroup
-from .program import SPILLWAY, wait_until
+from .program import wait_until
 from .puppet import PROGRAMS, Puppet
 
 PROFILE = Path("/usr/share/containers/seccomp.json")
@@ -42,33 +42,27 @@ def make_root(root):
 class OciContainer:
     """Starts at once, with pipes for stdin and stdout. As a context manager, it is deleted on exit.
 
-    Its cgroup is `name` and `name_suffix`, inside `parent`, a Cgroup. With `hook`, a Host, the runtime calls
-    `spillway hook` on that host's agent. It can read `host_folders`, at the same paths. `mounts`
-    are further entries for its configuration.
+    Its cgroup is `name` and `name_suffix`, inside `parent`, a Cgroup.
     """
 
-    def __init__(self, parent, limit, command, hook=None, annotations=None, user_namespace=False,
-                 host_folders=(), unconfined=False, mounts=(), name_suffix=""):
+    def __init__(self, parent, limit, command, user_namespace=False, unconfined=False, name_suffix=""):
         self._folder = Path(tempfile.mkdtemp(prefix="spillway-oci-", dir="/var/tmp"))
         self._folder.chmod(0o755)
         self._parent = parent
         self.name = self._folder.name
         self.cgroup = Cgroup(parent.path / (self.name + name_suffix))
         make_root(self._folder / "rootfs")
-        spec = self._specification(limit, command, annotations or {}, user_namespace)
-        spec["mounts"] += [{"destination": folder, "source": folder, "options": ["rbind", "ro"]}
-                           for folder in host_folders]
-        spec["mounts"] += mounts
+        spec = self._specification(limit, command, user_namespace)
         if unconfined:  # As Kubernetes starts a container by default.
             del spec["linux"]["seccomp"]
             spec["process"]["noNewPrivileges"] = False
-        if hook:
-            words = [str(word) for word in (SPILLWAY, "hook", "--agent", hook.socket)]
-            spec["hooks"] = {"createRuntime": [{"path": words[0], "args": words}]}
         (self._folder / "config.json").write_text(json.dumps(spec))
-        self.start()
+        with (self._folder / "stderr").open("a") as log:
+            self.runtime = subprocess.Popen(
+                self._runc("run", "--bundle", self._folder, self.name), text=True,
+                stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log)
 
-    def _specification(self, limit, command, annotations, user_namespace):
+    def _specification(self, limit, command, user_namespace):
         # On v1, a relative path is beneath the runtime's own cgroup in every hierarchy.
         cgroup = f"/{self.cgroup.path.relative_to(MOUNT)}" if V2 else self.cgroup.path.name
         linux = {"cgroupsPath": cgroup, "seccomp": seccomp_profile(),
@@ -79,7 +73,7 @@ class OciContainer:
             linux["uidMappings"] = linux["gidMappings"] = [
                 {"containerID": 0, "hostID": FIRST_MAPPED_ID, "size": 65536}]
         return {
-            "ociVersion": "1.0.2", "root": {"path": "rootfs"}, "annotations": annotations,
+            "ociVersion": "1.0.2", "root": {"path": "rootfs"},
             "process": {"args": [str(word) for word in command], "env": ["PATH=/bin"],
                         "cwd": "/tmp", "user": {"uid": USER, "gid": USER}, "capabilities": {},
                         "noNewPrivileges": True},
@@ -93,13 +87,6 @@ class OciContainer:
     def _runc(self, *arguments):
         command = ["runc", "--root", self._folder / "state", *map(str, arguments)]
         return command if V2 else self._parent.wrap(command)
-
-    def start(self):
-        """Again, once it has finished: a restart, in a new cgroup at the same path."""
-        with (self._folder / "stderr").open("a") as log:
-            self.runtime = subprocess.Popen(
-                self._runc("run", "--bundle", self._folder, self.name), text=True,
-                stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log)
 
     def __enter__(self):
         return self
@@ -135,6 +122,6 @@ class OciContainer:
         """Its entry among the containers of the host's status, once it has one."""
 
         def find():
-            return next((entry for entry in host.status()["containers"] if entry["name"] == self.name), None)
+            return next((entry for entry in host.status()["containers"] if entry["name"] == self.cgroup.path.name), None)
 
         return wait_until(find, f"{self.name} is listed")

@@ -44,7 +44,7 @@ exec /bin/busybox switch_root /root /init
 """
 
 
-def _install(program, root):
+def install_program(program, root):
     """Copies a program and the libraries that it loads."""
     shutil.copy(program, root / "bin")
     listing = subprocess.run(["ldd", program], capture_output=True, text=True).stdout
@@ -60,7 +60,7 @@ def _make_root(root, script, programs):
         (root / name).mkdir(parents=True)
     (root / "sbin").symlink_to("bin")  # Where the kernel looks for modprobe.
     for program in (shutil.which("busybox"), "/sbin/losetup", SPILLWAY, *PROGRAMS.glob("*"), *programs):
-        _install(program, root)
+        install_program(program, root)
     shutil.copy(INIT, root / "init")
     (root / "script").write_text(script)
 
@@ -81,7 +81,7 @@ def make_initrd(kernel, folder):
         return None
     for name in ("bin", "dev", "root"):
         (root / name).mkdir()
-    _install(shutil.which("busybox"), root)
+    install_program(shutil.which("busybox"), root)
     (root / "init").write_text(EARLY_INIT.format(modules=" ".join(modules), disk=ROOT_DISK))
     (root / "init").chmod(0o755)
     names = "".join(f"{path.relative_to(root)}\n" for path in sorted(root.rglob("*")))

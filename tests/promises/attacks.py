@@ -1,5 +1,6 @@
 """What docs/security.md says that a stranger, a donor, a borrower, a container and a local user cannot do."""
 import contextlib
+import json
 import shutil
 import socket
 import subprocess
@@ -194,16 +195,16 @@ def hostile_container(rig):
     run = home.words("run", "--memory", "48M")
     for pid in "$$", home.process.pid, machine_swap.server_pid():
         look_around(rig, run, pid)
-    limits = ["--name", "glutton", "--borrow-limit", "32M", "--disk-limit", "16M"]
-    rig.spawn(
+    report = rig.scratch / "glutton.json"
+    limits = ["--report", report, "--borrow-limit", "32M", "--disk-limit", "16M"]
+    glutton = rig.spawn(
         "glutton", *run, *limits, "--", rig.tools / "paged", "hold", 400, 1, 1, 0, stdout=PIPE
     )
-    own = lambda: next((c for c in home.status()["containers"] if c["name"] == "glutton"), {})
-    rig.saw("X4", "it is made to wait", until(lambda: own().get("waiting"), 60), "==", True)
-    sleep(2)
+    until(lambda: glutton.poll() is not None, 60)
+    rig.saw("X4", "its status", glutton.poll(), "==", 137)
+    peak = json.loads(report.read_text())["peak_remote_bytes"]
     for promise in "X4", "F19":
-        rig.saw(promise, "what it has in swap", own().get("swapped_bytes"), "<=", (32 + 16) * M)
-    rig.saw("G6", "what it has resident", own().get("resident_bytes"), "<=", (48 + 8) * M)
+        rig.saw(promise, "the most that it had in swap", peak, "<=", (32 + 16) * M)
 
 
 @has_programs()

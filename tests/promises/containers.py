@@ -1,6 +1,7 @@
 """Rare calls, signals and the ways into a container, as they were behind bugs 141 to 243."""
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -8,7 +9,7 @@ from pathlib import Path
 from subprocess import PIPE
 from time import sleep
 
-from .rig import M, SPILLWAY, Attached, Host, Program, has_programs, own_cgroup, shell, together
+from .rig import M, SPILLWAY, Attached, Host, Program, has_programs, shell, together, until
 from .scenarios import lend_at_home, restart_own_agent, unrest
 from .triggers import in_parts, run_calls
 
@@ -90,26 +91,8 @@ def stopped_jobs_loan(rig):
     together(lambda pid: os.kill(pid, signal.SIGCONT), pids)
 
 
-@has_programs()
-def next_jobs(rig):
-    """Under `attach_under`, jobs follow each other in one cgroup, while a donor is paused."""
-    cgroup = own_cgroup("memory") / "paged/job"
-    _, donors = rig.cluster([0, 1, 2, 3], special={0: {"attach_under": str(cgroup.parent)}})
-    cgroup.mkdir(parents=True)
-    (cgroup / "memory.limit_in_bytes").write_text(str(96 * M))
-    job = "import time; time.sleep(0.2); x = [b'1' * (1 << 20) for _ in range(160)]"
-    command = ["sh", "-c", f'echo $$ >{cgroup}/cgroup.procs; exec "$0" -c "$1"', sys.executable]
-    statuses = []
-    for gap in [0, 0.1, 0.4] * 2:
-        with donors[0].paused():
-            statuses += [rig.spawn("jobs", *command, job).wait(90)]
-            sleep(gap)
-            statuses += [rig.spawn("jobs", *command, job).wait(90)]
-    rig.saw("G16", "the statuses of the jobs", statuses, "==", [0] * 12)
-
-
-class Hooked(Attached):
-    """Under runc, with the hook."""
+class UnderRunc(Attached):
+    """Its program waits until `spillway attach` has the container."""
 
     def runc(self, *words):
         return ["runc", "--root", self.rig.scratch / "runc", *words]
@@ -123,14 +106,12 @@ class Hooked(Attached):
         (self.bundle / "root").mkdir(parents=True)
         source = Path(__file__).parent / "programs/paged.c"
         shell("cc", "-O2", "-w", "-D_GNU_SOURCE", "-static", source, "-o", self.bundle / "root/paged")
-        hook = [SPILLWAY, "hook", "--agent", str(self.host.socket)]
-        self.specification = {
+        shutil.copy(shutil.which("busybox"), self.bundle / "root/sh")
+        specification = {
             "ociVersion": "1.0.2",
             "root": {"path": "root"},
-            "annotations": {"spillway.enable": "true"},
-            "hooks": {"createRuntime": [{"path": SPILLWAY, "args": hook}]},
             "process": {
-                "args": ["/paged", *map(str, command[1:])],
+                "args": ["/sh", "-c", 'read go; exec "$@"', "-", "/paged", *map(str, command[1:])],
                 "cwd": "/",
                 "user": {"uid": 1000, "gid": 1000},
             },
@@ -141,20 +122,20 @@ class Hooked(Attached):
                 "namespaces": [{"type": kind} for kind in ("pid", "ipc", "mount")],
             },
         }
+        (self.bundle / "config.json").write_text(json.dumps(specification))
         with open(self.output, "a") as output:
-            self.job = self.process = self.run(self.name, stdout=output)
-
-    def run(self, name, **options):
-        (self.bundle / "config.json").write_text(json.dumps(self.specification))
-        return self.rig.spawn(name, *self.runc("run", "--bundle", self.bundle, name), **options)
+            start = self.runc("run", "--bundle", self.bundle, self.name)
+            self.job = self.rig.spawn(self.name, *start, stdin=PIPE, stdout=output)
+        until(lambda: '"running"' in self.control("state", self.name).stdout, 30)
+        self.attach(options)
 
 
 @has_programs()
-def hooked_containers(rig):
-    """The hook pages a container through `exec`, `pause`, `update`, a restart and a loss."""
+def runc_containers(rig):
+    """A container is paged through `exec`, `pause`, `update`, a restart and a loss."""
     rig.trying("G16")
     rig.cluster([0, 1, 2, 3])
-    box = Hooked(rig, "churn", promise="G16")
+    box = UnderRunc(rig, "churn", promise="G16")
     try:
         rig.saw("G16", "pages_out of a container", box.figures().get("pages_out"), ">", 0)
         guest = rig.spawn(
@@ -175,11 +156,6 @@ def hooked_containers(rig):
         guest.communicate(timeout=90)
         rig.saw("G16", "the status of a process from `runc exec`", guest.returncode, "==", 0)
         box.finish()
-        box.specification["annotations"]["spillway.protecton"] = "3"
-        misspelt = box.run(box.name, stderr=PIPE, stdout=PIPE, text=True)
-        named = "protecton" in misspelt.communicate(timeout=60)[1]
-        got = [bool(misspelt.returncode), named]
-        rig.saw("G16", "a misspelt annotation fails the start, by name", got, "==", [True, True])
     finally:
         box.control("delete", "--force", box.name)
 
@@ -189,6 +165,5 @@ ALL = [
     *in_parts(rare_calls_amid_faults),
     signals,
     stopped_jobs_loan,
-    next_jobs,
-    hooked_containers,
+    runc_containers,
 ]

@@ -5,7 +5,6 @@ import os
 import shutil
 import signal
 import socket
-import subprocess
 import sys
 import threading
 from subprocess import DEVNULL, PIPE
@@ -15,7 +14,7 @@ from harness import wire
 
 from .donor_disks import snapshot
 from .nbd_rules import READ, WRITE, Connection
-from .rig import M, SPILLWAY, Device, Host, Program, has_programs, own_cgroup, shell, together, until, within
+from .rig import M, SPILLWAY, Device, Host, Program, has_programs, shell, together, until
 from .scenarios import hold
 from .triggers import reclaims_in_time, run_calls
 from .volume_triggers import answers, relay
@@ -331,43 +330,6 @@ def crowded_out(rig):
 
 
 @has_programs()
-def nested_containers(rig):
-    """Under `attach_under`: containers in a user's slice, and ones that make cgroups of their own."""
-    top = own_cgroup("memory") / "paged"
-    top.mkdir()
-    home, _ = rig.cluster([0, 1, 2], special={0: {"attach_under": str(top)}})
-    limits = {
-        "slice": 1024,
-        "slice/one": 64,
-        "slice/team\\x2da b": 64,
-        "limited": 64,
-        "limited/inner": 96,
-        "limitless": 64,
-        "limitless/inner": None,
-    }
-    for name, limit in limits.items():
-        (top / name).mkdir()
-        if limit:
-            (top / name / "memory.limit_in_bytes").write_text(str(limit * M))
-    os.chown(top / "slice", NOBODY, NOBODY)
-    rig.lose([home])
-    work = "input(); x = [b'1' * (1 << 20) for _ in range(160)]; assert len(set(x)) == 1"
-    jobs = {}
-    for name in "slice/one", "slice/team\\x2da b", "limited", "limitless":
-        command = [*within(f"'{top / name}'"), "unshare", "--cgroup", sys.executable, "-uc"]
-        job = jobs[name] = rig.spawn("jobs", *command, f"print(); {work}", stdin=PIPE, stdout=PIPE)
-        job.stdout.readline()
-        with contextlib.suppress(FileNotFoundError):
-            (top / name / "inner/cgroup.procs").write_text(str(job.pid))
-    home.start()
-    sleep(5)
-    for name, job in jobs.items():
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            job.communicate(b"\n", timeout=90)
-        rig.saw("G16", f"the status of a job in `{name}`", job.returncode, "==", 0)
-
-
-@has_programs()
 def late_calls(rig):
     """The calls behind those bugs. No host fails."""
     rig.cluster([0, 1, 2, 3])
@@ -401,7 +363,6 @@ ALL = [
     late_slab_files,
     traps_of_a_local_user,
     crowded_out,
-    nested_containers,
     late_calls,
     waits_across_pauses,
 ]

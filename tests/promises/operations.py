@@ -1,4 +1,4 @@
-"""Settings, quotas, membership, the tools that watch a cluster, and `attach_under`."""
+"""Settings, quotas, membership, the tools that watch a cluster, and `attach`."""
 import contextlib
 import json
 import os
@@ -9,10 +9,9 @@ import subprocess
 import urllib.request
 from collections import Counter
 from pathlib import Path
-from subprocess import PIPE
 from time import sleep
 
-from .rig import M, SPILLWAY, Attached, Device, Host, has_programs, own_cgroup, shell, together, until
+from .rig import M, SPILLWAY, Attached, Device, Host, has_programs, shell, together, until
 from .scenarios import PROTECTIONS, hold, load, restart_own_agent
 
 
@@ -254,32 +253,14 @@ def tools(rig):
     rig.saw("M10", "agents that outlive `cluster down`", list(map(runs, pids)), "==", [False] * 3)
 
 
-class Found(Attached):
-    """In a cgroup under the agent's `attach_under`."""
-
-    def cgroup(self):
-        return own_cgroup("memory") / "paged" / self.name
-
-    def launch(self, memory, options, command):
-        self.cgroup().mkdir(parents=True)
-        self.limit(memory)
-        wait = ["sh", "-c", 'read go; exec "$@"', "-"]
-        with open(self.output, "a") as output:
-            self.job = self.rig.spawn(self.name, *wait, *command, stdin=PIPE, stdout=output)
-        (self.cgroup() / "cgroup.procs").write_text(str(self.job.pid))
-        self.process = self.job
-        self.rig.saw("G16", "a container is taken on", bool(until(self.figures, 10)), "==", True)
-        self.job.stdin.close()
-
-
 @has_programs()
-def found_containers(rig):
-    """`attach_under` pages containers through a raised limit and a restart of the agent."""
-    home, _ = rig.cluster([0, 1, 2], special={0: {"attach_under": f"{own_cgroup('memory')}/paged"}})
-    first = Found(rig, "heap", promise="G16")
+def attached_containers(rig):
+    """`attach` pages containers through a raised limit and a restart of the agent."""
+    home, _ = rig.cluster([0, 1, 2])
+    first = Attached(rig, "heap", promise="G16")
     first.limit(64 * M)
     restart_own_agent(rig, 1)
-    second = Found(rig, "churn", promise="G16")
+    second = Attached(rig, "churn", promise="G16")
     sleep(3)
     for program in first, second:
         rig.saw("G16", "pages_out of a container", program.figures().get("pages_out"), ">", 0)
@@ -314,6 +295,6 @@ ALL = [
     bad_settings,
     no_membership,
     tools,
-    found_containers,
+    attached_containers,
     agent_out_of_sight,
 ]

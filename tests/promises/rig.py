@@ -676,6 +676,9 @@ class Attached(Program):
                 stdout=output,
             )
         (self.cgroup() / "cgroup.procs").write_text(str(self.job.pid))
+        self.attach(options)
+
+    def attach(self, options):
         self.process = self.rig.spawn(
             self.name,
             SPILLWAY,

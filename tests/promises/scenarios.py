@@ -630,7 +630,6 @@ def contract(rig):
         "==",
         [137, True],
     )
-    rig.saw("G17", "a program that is killed is told why", "its total is" in said, "==", True)
     modest = Program(rig, "heap", options=["--total", "160M"], promise="G7")
 
     crash = (

@@ -146,11 +146,13 @@ def off_and_on(rig):
     home, donors = rig.cluster([0, 1, 2, 3])
     programs = [Program(rig, "heap"), Program(rig, "shared"), Attached(rig, "churn")]
     programs[-1].process.kill()  # Its `attach`, which the container does not need.
-    for program in programs:  # Its limit holds until `swap off` raises it.
+    for program in programs:  # `swap off` lifts the limit of a job of `run`.
         peak = int((program.cgroup() / "memory.max_usage_in_bytes").read_text())
         rig.saw("G6", f"the peak of {program.name} before `swap off`", peak, "<=", (48 + 8) * M)
         rig.log("limit", name=program.name, bytes=EVERYTHING)
+    rig.saw("W12", "the status of `swap off` while a limit is too low", swap_off(), "!=", 0)
     with donors[0].paused(), donors[1].paused(), donors[2].cut("inbound", "outbound"):
+        programs[-1].limit(1024 * M)
         rig.saw("W3", "the status of `swap off` with silent donors", swap_off(), "!=", 0)
     rig.settle()
     rig.lose([home])

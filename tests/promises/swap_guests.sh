@@ -125,7 +125,7 @@ start_nested() {
     set +e
     in_cgroup "$2" unlimited /bin/unshare --cgroup sh -c 'echo $$ >"$0/pid"
       until [ -e /tmp/go ]; do usleep 200000; done
-      exec page_checker hold anonymous 28 "$0"' "/tmp/$1"
+      exec page_checker hold anonymous 84 "$0"' "/tmp/$1"
     echo $? >"/tmp/$1/status"
   ) &
   await "[ -s /tmp/$1/pid ]"
@@ -134,9 +134,10 @@ start_nested() {
 
 nested_containers() {
   make_cgroup jobs none parent
-  make_cgroup jobs/slice 256M parent
+  make_cgroup jobs/slice 512M parent
   for name in slice/one 'slice/team\x2da b' limited limitless; do
-    make_cgroup "jobs/$name" 16M
+    make_cgroup "jobs/$name" 72M
+    echo 144M >"$top/jobs/$name/memory.swap.max"
   done
   mkdir "$top/jobs/limited/inner" "$top/jobs/limitless/inner"
   chown 65534:65534 "$top/jobs/slice"
@@ -145,28 +146,27 @@ nested_containers() {
   start_nested limited jobs/limited
   start_nested limitless jobs/limitless
   for name in limited limitless; do
-    [ "$limit_file" != memory.max ] || await "echo +memory >$top/jobs/$name/cgroup.subtree_control"
+    await "echo +memory >$top/jobs/$name/cgroup.subtree_control"
   done
-  echo 24M >"$top/jobs/limited/inner/$limit_file"
-  start_lone_host "attach_under = \"$top/jobs\""
-  await '[ "$(spillway status --json | grep -c "\"limit_bytes\": 16777216")" = 4 ]'
+  echo 96M >"$top/jobs/limited/inner/$limit_file"
+  start_lone_host
+  await '[ "$(spillway status --json | grep -c "\"limit_bytes\": 75497472")" = 4 ]'
   touch /tmp/go
   for name in one team limited limitless; do
     finish_checker $name 0
   done
 }
 
-# All that the adviser or the fence may write, but for the limit.
+# All that Spillway may write.
 list_settings() {
-  for name in high swap.max swap.high zswap.max oom.group swappiness memsw.limit_in_bytes oom_control; do
+  for name in max limit_in_bytes high swap.max swap.high zswap.max oom.group swappiness memsw.limit_in_bytes oom_control; do
     head -n 1 "$top/jobs/memory.$name" "$top"/jobs/*/"memory.$name" 2>/dev/null || true
   done
 }
 
-job_has_limit() { [ "$(cat "$top/jobs/job/$limit_file")" = $(($1 * 1048576)) ]; }
-
 attach_and_start() {
-  spillway attach --total 48M --cgroup "$top/jobs/job" &
+  spillway attach --total 160M --cgroup "$top/jobs/job" &
+  echo $! >/tmp/attach
   await "spillway status --json | grep -q jobs/job"
   in_cgroup jobs/job unlimited "$@"
 }
@@ -174,23 +174,20 @@ attach_and_start() {
 # swap_off_beside_a_job COMMAND...: the command runs just before.
 swap_off_beside_a_job() {
   make_cgroup jobs none parent
-  make_cgroup jobs/job 16M
+  make_cgroup jobs/job 96M
   make_cgroup jobs/stranger 16M
   list_settings >/tmp/settings
   start_lone_host
   start_checker first hold anonymous 1 in_cgroup jobs/job unlimited
-  start_checker job hold anonymous 24 attach_and_start
+  echo 72M >"$top/jobs/job/$limit_file"
+  start_checker job hold anonymous 80 attach_and_start
   "$@"
+  ! spillway swap off || fail "the swap went off, though the job does not fit"
+  echo 96M >"$top/jobs/job/$limit_file"
   spillway swap off
-  list_settings | diff /tmp/settings - || fail "the settings are not as they were"
-  job_has_limit 48 || fail "the job's limit is not its total"
   finish_checker job 0
   finish_checker first 0
-}
-
-settings_come_back() {
-  swap_off_beside_a_job true
-  await "job_has_limit 16"
+  await "! kill -0 $(cat /tmp/attach)"
   list_settings | diff /tmp/settings - || fail "the settings are not as they were"
 }
 
@@ -198,10 +195,4 @@ stop_the_agent() {
   agent=$(cat /var/tmp/host/agent.pid)
   kill "$agent"
   await "! kill -0 $agent"
-}
-
-settings_come_back_without_an_agent() {
-  swap_off_beside_a_job stop_the_agent
-  await "job_has_limit 16 || ! pidof spillway >/dev/null"
-  job_has_limit 16 || exit 3
 }

@@ -53,9 +53,9 @@ def test_nested_containers_are_paged():
 
 @on_both_cgroups
 def test_swap_off_gives_every_cgroup_its_settings_back(kernel):
-    assert play("settings_come_back", kernel) == 0
+    assert play("swap_off_beside_a_job true", kernel) == 0
 
 
 @pytest.mark.long
 def test_it_does_so_after_the_agent_has_stopped():
-    assert play("settings_come_back_without_an_agent", "6.12") == 0
+    assert play("swap_off_beside_a_job stop_the_agent", "6.12") == 0

@@ -2,7 +2,7 @@ import subprocess
 
 import pytest
 
-from harness import MIB, shared_cluster
+from harness import MIB, SPILLWAY, shared_cluster
 from harness.cgroup import Cgroup
 from harness.container import Container
 from harness.oci import OciContainer
@@ -58,11 +58,28 @@ def parent(cluster, cleanup):
 
 
 @pytest.fixture
-def start_under_runc(cluster, parent, cleanup):
-    """Starts an OciContainer whose hook calls the cluster's first host, unless told otherwise."""
+def attach(cluster, start_process):
+    """Takes a Cgroup and options, and gives the Popen of a `spillway attach` that has succeeded."""
 
-    def start(limit, annotations, command=("puppet",), **options):
-        options.setdefault("hook", cluster[0])
-        return cleanup.enter_context(OciContainer(parent, limit, command, annotations=annotations, **options))
+    def start(cgroup, *options):
+        process = start_process([SPILLWAY, "attach", "--announce", "--agent", cluster[0].socket,
+                                 "--cgroup", cgroup.path, *options])
+        assert process.stdout.readline() == "attached\n"
+        return process
+
+    return start
+
+
+@pytest.fixture
+def start_under_runc(parent, cleanup, attach):
+    """Starts an OciContainer, whose command begins once `attach` has it, with those options."""
+
+    def start(limit, command=("puppet",), attach_options=(), **options):
+        waiting = ["busybox", "sh", "-c", 'echo; read -r _; exec "$@"', "sh", *command]
+        container = cleanup.enter_context(OciContainer(parent, limit, waiting, **options))
+        assert container.runtime.stdout.readline(), container.log()
+        attach(container.cgroup, *attach_options)
+        print(file=container.runtime.stdin, flush=True)
+        return container
 
     return start

@@ -69,13 +69,6 @@ the_doctor_may_come_at_once() {
   expect_admission
 }
 
-many_cgroups_get_their_settings_back() {
-  seq -w 300 | sed "s|^|$top/many|" | xargs mkdir
-  restart_with ''
-  for _ in 1 2 3; do expect_admission; done
-  ! grep -x 0 "$top"/many*/memory.swap.max || fail "those stay closed"
-}
-
 a_host_without_privileges_lends() {
   restart_with '' /bin/setpriv --bounding-set=-sys_resource
   expect_refusal CAP_SYS_RESOURCE

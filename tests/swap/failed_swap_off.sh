@@ -1,5 +1,5 @@
 # shellcheck shell=dash disable=SC2016,SC2154
-# `swap off` does all or nothing. test_failed_swap_off.py runs these after adviser.sh.
+# `swap off` does all or nothing. test_failed_swap_off.py runs these after jobs.sh.
 
 signal_hosts() { cat /var/tmp/cluster/host[1-9]/agent.pid | xargs kill "-$1"; }
 areas() { awk 'NR > 1 { print $1 }' /proc/swaps; }
@@ -69,20 +69,18 @@ a_short_host_refuses() {
 }
 
 # Bug 833.
-a_found_container_stays_released() {
+swap_stays_off_beside_a_found_container() {
   mkdir "$top/jobs"
-  [ "$limit_file" != memory.max ] || echo +memory >"$top/jobs/cgroup.subtree_control"
+  echo +memory >"$top/jobs/cgroup.subtree_control"
   start_lone_host "attach_under = \"$top/jobs\""
-  cgroup=$top/jobs/first
-  start_puppet in_cgroup jobs/first 16
+  start_puppet in_cgroup jobs/first 32
   await "is_listed first"
   perform "grow 24"
   spillway swap off
   sleep 3
   [ -z "$(areas)" ] || fail "the swap is on again"
-  has_limit 128 || fail "its limit is $(cat "$cgroup/$limit_file")"
   (exec 3>&- && in_cgroup jobs/later 16 sleep 1000) &
-  await "is_listed later && is_listed first && is_held_to 16"
+  await 'is_listed later && is_listed first && [ -n "$(areas)" ]'
   perform check
   ends_with 0
   stop_host
@@ -111,35 +109,6 @@ a_job_outlives_a_stop_and_a_start() {
   stop_host
 }
 
-# Bugs 963 and 964, with a stand-in for systemd.
-a_unit_gets_its_own_limits_back() {
-  local unit=$top/job.service
-  mkdir -p /run/systemd/system "$unit"
-  printf 'MemoryHigh=%s\nMemoryMax=%s\n' $((15 * MIB)) $((16 * MIB)) >/tmp/unit
-  printf '#!/bin/sh\n[ "$3" != --property=FragmentPath ] || echo /tmp/unit\n[ "$1" = show ] || echo "$*" >/tmp/told\n' >/bin/systemctl
-  chmod +x /bin/systemctl
-  echo 15M >"$unit/memory.high"
-  start_lone_host
-  in_cgroup job.service 16 sleep 1000 &
-  await "grep -q . $unit/cgroup.procs"
-  spillway attach --total 32M --cgroup "$unit" &
-  await "is_listed job.service"
-  stop_the_service
-  grep "MemoryHigh=infinity MemoryMax=$((32 * MIB))" /tmp/told || fail "systemd was told $(cat /tmp/told)"
-  start_agent
-  await "grep 'MemoryHigh=$((15 * MIB)) MemoryMax=$((16 * MIB))' /tmp/told"
-  say "bug 987: a later run has outgrown its own limit"
-  stop_the_service
-  echo 1 >"$unit/cgroup.kill"
-  await "rmdir $unit"
-  start_checker later hold anonymous 20 in_cgroup job.service 32
-  spillway swap recover
-  grep infinity /tmp/told || fail "its limit was lowered, which would kill it"
-  finish_checker later 0
-  spillway swap recover
-  grep "MemoryMax=$((16 * MIB))" /tmp/told || fail "it has not got its own limit back"
-}
-
 # Bug 366.
 only_a_modelled_host_may_use_a_loop_device() {
   start_lone_host 'swap_transport = "loop"' &
@@ -147,14 +116,4 @@ only_a_modelled_host_may_use_a_loop_device() {
   spillway run --memory 16M -- true 2>&1 | grep "killed together" || fail "it was not refused"
   kill $!
   [ -z "$(areas)" ] || fail "an area is on"
-}
-
-# Bug 986, on version 2, after waiting.sh. Ends with 3 if the pod's limit is the reason for a refusal.
-a_pod_without_a_total_gets_room() {
-  start_pod pod
-  mount -o remount,size=2G /dev/shm
-  sh -c "$enter" "$cgroup" dd if=/dev/zero of=/dev/shm/zeros bs=64k count=18000
-  spillway swap off 2>/tmp/refusal && return
-  grep "$pod has .* in swap and a limit" /tmp/refusal || fail "it says $(cat /tmp/refusal)"
-  exit 3
 }

@@ -1,6 +1,6 @@
-# shellcheck shell=dash
+# shellcheck shell=dash disable=SC2154
 # Scenes for test_host.py. The host has no peers, so its pages go to local disk.
-top=${top:?} limit_file=${limit_file:?} switch_file=memory.swap.max
+switch_file=memory.swap.max
 [ "$limit_file" = memory.max ] || switch_file=memory.swappiness
 
 # make_parent NAME
@@ -21,12 +21,16 @@ is_not_paged() { outgrow 137 in_cgroup "$1" 16; }
 is_paged() { outgrow 0 in_cgroup "$1" unlimited spillway run --memory 16M --; }
 list_switches() { grep . "$top"/old/*/$switch_file "$top/old/$switch_file" /proc/sys/vm/swappiness; }
 
-only_containers_are_paged() {
+make_strangers() {
   make_parent old
   mkdir "$top/old/stranger" "$top/old/caller" "$top/old/never" "$top/old/little"
   echo 0 >"$top/old/never/$switch_file"
   echo 8192 2>/dev/null >"$top/old/little/$switch_file" || echo 7 >"$top/old/little/$switch_file"
   list_switches >/tmp/switches
+}
+
+# On version 1. On version 2 the owners close their cgroups: see owners_limits.sh.
+only_containers_are_paged() {
   start_lone_host
 
   is_not_paged old/stranger
@@ -35,13 +39,12 @@ only_containers_are_paged() {
   is_not_paged new/stranger
   is_paged old/caller
 
-  say "beside a container, across a restart, and with the settings written afresh as by systemd"
+  say "beside a container, and across a restart"
   start_checker container hold anonymous 20 in_cgroup old/caller unlimited spillway run --memory 16M --
   is_not_paged old/stranger
   kill -KILL "$(cat /var/tmp/host/agent.pid)"
   is_not_paged old/stranger
   start_agent
-  [ "$limit_file" != memory.max ] || echo max >"$top/old/stranger/$switch_file"
   sleep 1
   is_not_paged old/stranger
   finish_checker container 0

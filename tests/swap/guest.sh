@@ -1,10 +1,16 @@
-# shellcheck shell=dash
+# shellcheck shell=dash disable=SC2016,SC2034
 # What the guests' scripts in this folder have in common.
 set -eu
 dmesg -n 1 # The serial console is slow enough to cause stalls.
 
 KINDS="anonymous tmpfs memfd fork"
 LONGEST_STALL_MS=2000
+MIB=1048576
+if [ -d /sys/fs/cgroup/memory ]; then
+  top=/sys/fs/cgroup/memory limit_file=memory.limit_in_bytes peak_file=memory.max_usage_in_bytes
+else
+  top=/sys/fs/cgroup limit_file=memory.max peak_file=memory.peak
+fi
 
 fail() {
   echo "FAILED: $*"
@@ -37,6 +43,25 @@ await() {
     [ $((tries += 1)) -lt 1200 ] || fail "it never came true that $1"
     usleep 50000
   done
+}
+
+is_v2() { [ $limit_file = memory.max ]; }
+
+# in_cgroup NAME LIMIT_MIB|unlimited COMMAND...
+in_cgroup() {
+  local cgroup="$top/$1"
+  mkdir -p "$cgroup"
+  [ "$2" = unlimited ] || echo "$2M" >"$cgroup/$limit_file"
+  shift 2
+  sh -c 'echo $$ >"$0/cgroup.procs" && exec "$@"' "$cgroup" "$@"
+}
+
+# in_closed_cgroup NAME LIMIT_MIB|unlimited COMMAND...: as the host's own services are, by MemorySwapMax=0.
+# On version 1 it is Spillway that closes them.
+in_closed_cgroup() {
+  mkdir -p "$top/$1"
+  ! is_v2 || echo 0 >"$top/$1/memory.swap.max"
+  in_cgroup "$@"
 }
 
 is_in_swapoff() { cat /proc/[0-9]*/stack 2>/dev/null | grep -q sys_swapoff; }

@@ -42,19 +42,3 @@ swap_off_is_killed() {
   [ -n "$(areas)" ] || fail "the areas went off after the command had been killed"
   finish_checker holder 0
 }
-
-# Bug 378, with a stand-in for systemd.
-swap_off_tells_systemd() {
-  local unit=/sys/fs/cgroup/job.service
-  mkdir -p /run/systemd/system $unit
-  # shellcheck disable=SC2016
-  printf '#!/bin/sh\n[ "$1" = show ] || echo "$*" >/tmp/told\n' >/bin/systemctl
-  chmod +x /bin/systemctl
-  echo 8M >$unit/memory.max
-  sleep 1000 &
-  echo $! >$unit/cgroup.procs
-  spillway attach --total 32M --cgroup $unit &
-  await "spillway status --json | grep -q job.service"
-  spillway swap off || fail "swap off has failed"
-  grep -x "set-property --runtime -- job.service MemoryMax=$((32 << 20))" /tmp/told || fail "systemd was not told"
-}

@@ -19,7 +19,5 @@ pages_survive_compaction() {
 
 server_outlasts_full_sockets() {
   scenes clients_send_more_than_the_limit 32 &
-  spillway run --memory 32M -- scenes server_reads_late 32 2>/tmp/log && return
-  grep 'cannot be paged, and fills its limit' /tmp/log || fail "$(cat /tmp/log)"
-  exit 3
+  spillway run --memory 32M -- scenes server_reads_late 32 || fail "it ended with $?"
 }

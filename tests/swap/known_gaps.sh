@@ -1,6 +1,6 @@
 # shellcheck shell=dash disable=SC2016,SC2154
 # Promises that Spillway does not keep yet. test_known_gaps.py runs one of these after
-# adviser.sh, waiting.sh and scenes/common.sh.
+# jobs.sh, waiting.sh and scenes/common.sh.
 ln -s cluster/host0 /var/tmp/host # Where bug_shows looks for the log.
 
 has_ended() { ! kill -0 "$job"; }
@@ -11,46 +11,11 @@ end_at_once() {
   reboot -n -f
 }
 
-has_filled_its_swap() (
-  [ $(($(cat "$cgroup/memory.memsw.limit_in_bytes") - $(cat "$cgroup/memory.memsw.usage_in_bytes"))) -lt $MIB ]
-)
-
-# Without rseq, or it could get SIGSEGV first.
-call_waits_without_an_agent() {
-  export GLIBC_TUNABLES=glibc.pthread.rseq=0
-  start_run --memory 16M --borrow-limit 8M --disk-limit 4M 2>/tmp/said
-  signal_agent STOP
-  send "load 48"
-  await "has_filled_its_swap || has_ended"
-  within 10 has_ended || echo -1 >"$cgroup/memory.memsw.limit_in_bytes"
-  await has_answered
-  ! grep -E "read [0-9]+ bytes of|Bad address" /tmp/said || bug_shows "the call has failed"
-  perform check
-  end_at_once
-}
-
-# Reclaim gives up for another reason than in a burst of threads, and far more often.
-thread_waits_for_its_rseq_area() {
-  for round in $(seq 12); do
-    start_run --memory 16M --borrow-limit 8M --disk-limit 4M 2>/tmp/said
-    signal_agent STOP
-    send "load 48"
-    await "has_filled_its_swap || has_ended"
-    within 3 has_ended || kill -KILL "$(cat "$cgroup/cgroup.procs")" || true
-    signal_agent CONT
-    status=0
-    wait "$job" || status=$?
-    [ $status != 139 ] || bug_shows "it has got SIGSEGV, in round $round"
-    [ $status = 137 ] || grep -E "read [0-9]+ bytes of|Bad address" /tmp/said || fail "the status is $status"
-  done
-}
-
-waiting_container_keeps_to_its_limit_without_an_agent() {
+waiting_job_keeps_to_its_limit() {
   hog_swap
   start_run --memory 16M --total 96M
-  signal_agent STOP
   for _ in $(seq 16); do
-    sh -c "$enter" "$cgroup" dd if=/dev/zero of=/dev/null bs=5M 3>&- &
+    in_cgroup "${cgroup#"$top"}" unlimited dd if=/dev/zero of=/dev/null bs=5M 3>&- &
   done
   ! within 60 '[ "$(cat "$cgroup/memory.current")" -gt $((32 * MIB)) ]' || bug_shows "it has twice its limit"
   end_at_once
@@ -60,8 +25,7 @@ total_holds_without_an_agent() {
   start_run --memory 16M --total 24M
   signal_agent STOP
   send "grow 48"
-  await has_answered
-  [ "$(grep -c ok /run/answers)" != "$asked" ] || bug_shows "it has twice its total"
+  await has_ended
   signal_agent CONT
   ends_with 137
 }
@@ -70,10 +34,10 @@ attach_leaves_no_file_in_swap() {
   cgroup=$top/attached
   mkdir "$cgroup"
   echo 96M >"$cgroup/$limit_file"
-  start_puppet sh -c "$enter" "$cgroup" sh -c 'head -c 262144 /dev/urandom >/dev/shm/small && exec "$0"'
+  start_puppet in_cgroup attached unlimited sh -c 'head -c 262144 /dev/urandom >/dev/shm/small && exec "$0"'
   spillway attach --cgroup "$cgroup" --memory 16M 3>&- &
   attach=$!
-  await "is_held_to 16"
+  await "is_listed attached"
   await 'echo 16M >"$cgroup/memory.reclaim"; [ "$(grep -c -x -E "(shmem|swapcached) 0" "$cgroup/memory.stat")" = 2 ]'
   kill $attach
   within 30 "! kill -0 $attach" || end_at_once # It may refuse to let go.
@@ -89,7 +53,7 @@ first_container_is_paged_once_the_agent_answers() {
   cgroup=$top/jobs/first
   mkdir "$cgroup"
   echo 16M >"$cgroup/$limit_file"
-  start_puppet sh -c "$enter" "$cgroup"
+  start_puppet in_cgroup jobs/first unlimited
   perform "grow 12"
   spillway cluster up --dir /var/tmp/cluster --hosts 1 --racks 1 --lend 0 \
     --set "$(printf 'engine = "swap"\nattach_under = "%s"' "$top/jobs")" 3>&-
@@ -155,52 +119,4 @@ loan_is_called_when_the_agent_stops() {
   within 30 "! has_a_loan" || bug_shows "it keeps its loan"
   perform check
   end_at_once
-}
-
-limit_comes_back_with_nobody_to_watch() {
-  cgroup=$top/attached
-  mkdir "$cgroup"
-  echo 16M >"$cgroup/$limit_file"
-  start_puppet sh -c "$enter" "$cgroup"
-  spillway attach --cgroup "$cgroup" --total 48M 3>&- &
-  attach=$!
-  await "is_held_to 16"
-  kill -KILL $attach
-  signal_agent KILL
-  spillway swap off
-  ends_with 0
-  within 10 "has_limit 16" && end_at_once
-  has_limit 48 || fail "its limit is $(cat "$cgroup/$limit_file")"
-  bug_shows "it keeps its total as its limit"
-}
-
-inner_limits_hold_without_an_agent() {
-  cgroup=$top/outer
-  mkdir -p "$cgroup/worker"
-  echo +memory >"$cgroup/cgroup.subtree_control"
-  echo 128M >"$cgroup/memory.max"
-  echo 20M | tee "$cgroup/worker/memory.max" >"$cgroup/worker/memory.swap.max"
-  start_puppet sh -c "$enter" "$cgroup/worker"
-  spillway attach --cgroup "$cgroup" --memory 32M 3>&- &
-  await "is_held_to 32"
-  signal_agent STOP
-  send "grow 60"
-  await has_answered
-  has_ended || bug_shows "it has passed its own limits"
-  end_at_once
-}
-
-pod_keeps_to_its_limit_beside_files_that_were_left() {
-  start_pod pod --total 96M
-  for name in first second third; do
-    mkdir "$pod/$name"
-    echo 16M >"$pod/$name/$limit_file"
-    sh -c "$enter" "$pod/$name" sh -c 'until [ -e "/tmp/$0" ]; do usleep 100000; done
-      yes | head -c 11000000 >"/dev/shm/$0"' $name 3>&- &
-    await "grep -q . $pod/$name/cgroup.procs"
-    spillway attach --cgroup "$pod/$name" --bundle /tmp/bundle --total 96M --announce 3>&- | { read -r _ && touch /tmp/$name && cat; }
-  done
-  ends_with 0
-  wait "$attach"
-  within 30 '[ "$(cat "$pod/memory.current")" -le $((24 * MIB)) ]' || bug_shows "it holds $(cat "$pod/memory.current")"
 }

@@ -1,83 +1,224 @@
 # shellcheck shell=dash disable=SC2016,SC2154
-# Scenes for test_owners_limits.py, on cgroup v2. They follow adviser.sh and waiting.sh.
+# A container's limits belong to its owner, on cgroup v2. It follows real_host.sh and jobs.sh.
+# Limits are no smaller than docs/limits.md asks for.
+POD=$top/pod
 
-start_next_agent() {
-  spillway agent --config /var/tmp/cluster/host0/agent.toml 2>>/var/tmp/cluster/host0/agent.log 3>&- &
-  await "spillway status >/dev/null"
+# make_container LIMIT_MIB ALLOWANCE: as a runtime does, in a pod that has a limit too. Sets $cgroup.
+make_container() {
+  cgroup=$POD/container
+  mkdir -p "$cgroup"
+  echo +memory >"$POD/cgroup.subtree_control"
+  echo 400M >"$POD/memory.max"
+  echo "$1M" >"$cgroup/memory.max"
+  echo "$2" >"$cgroup/memory.swap.max"
 }
 
-# Bug 839.
-holds_the_limit_through_small_fallocates() {
-  start_puppet spillway run --memory 32M -- sh -c 'memory_habits reserves 96 && exec "$0"'
-  peak=$(cat "$top"/spillway-"$job"-*/"$peak_file")
-  say "its peak is $((peak / MIB)) MiB"
-  [ "$peak" -le $((40 * MIB)) ] || fail "it has passed its limit"
-  ends_with 0
+# start_container LIMIT_MIB ALLOWANCE: its puppet is in a cgroup of its own making.
+start_container() {
+  make_container "$@"
+  mkdir "$cgroup/inner"
+  echo +memory >"$cgroup/cgroup.subtree_control"
+  start_puppet in_cgroup pod/container/inner 300
+  await "has_margin $1"
 }
 
-# Bug 988.
-makes_four_large_fallocates_at_once() {
-  spillway run --memory 128M --total 600M -- sh -c '
-    for n in 1 2 3 4; do fallocate -l 120M /dev/shm/part$n || touch /tmp/refused & done; wait; rm /dev/shm/part?'
-  [ ! -e /tmp/refused ] || fail "a call has failed"
+remove_container() { await "rmdir $cgroup/*/ $cgroup || rmdir $cgroup"; }
+has_margin() { [ "$(cat "$cgroup/memory.high")" = $(($1 * MIB * 15 / 16)) ]; }
+has_no_margin() { grep -q -x max "$cgroup/memory.high"; }
+is_paged() { [ "$(cat "$cgroup/memory.swap.current")" -gt $((4 * MIB)) ]; }
+expect_kills() { grep -q -x "oom_kill $1" "$cgroup/memory.events" || fail "$(cat "$cgroup/memory.events")"; }
+agent_is_gone() { ! spillway status >/dev/null 2>&1; }
+
+# All but the container's own memory.high, which its owner has left unset.
+list_limits() {
+  find "$POD" -name 'memory.*' | grep -E '\.(max|high|min|low|group|writeback)$' | grep -v -x "$cgroup/memory.high" |
+    sort | xargs grep .
 }
 
-# hook_with ANNOTATIONS
-hook_with() {
-  echo "{\"pid\": $job, \"id\": \"twice\", \"annotations\": {\"spillway.enable\": \"true\"$1}}" | spillway hook
-}
+expect_same_limits() { list_limits | diff /tmp/limits - || fail "a limit has changed, $1"; }
 
-# Bug 837. The adviser has the container already, as it does beside `attach_under`.
-hook_goes_by_the_owners_limit() {
-  cgroup=$top/twice
-  mkdir "$cgroup"
-  echo 32M >"$cgroup/memory.max"
-  start_puppet sh -c "$enter" "$cgroup" unshare -m
-  spillway attach --cgroup "$cgroup" 3>&- &
-  attach=$!
-  await "! has_limit 32"
-  hook_with ', "spillway.total": "48M"' || fail "a sound total was refused"
-  hook_with ', "spillway.memory": "16M"' || fail "the resident size was refused"
-  [ "$(cat "/proc/$job/root$cgroup/memory.max")" = $((32 * MIB)) ] || fail "it reads another total"
-  ends_with 0
-  wait $attach
-}
-
-# Bug 977.
-attach_keeps_the_total_of_a_hooks_container() {
-  cgroup=$top/hooked
-  mkdir "$cgroup"
-  echo 16M >"$cgroup/memory.max"
-  start_puppet sh -c "$enter" "$cgroup" unshare -m
-  hook_with ""
-  before=$(cat "$cgroup/memory.swap.max")
+limits_are_never_rewritten() {
+  make_container 72 144M
+  mkdir "$cgroup/inner"
+  echo +memory >"$cgroup/cgroup.subtree_control"
+  echo 300M >"$cgroup/inner/memory.max"
+  echo 8M >"$cgroup/inner/memory.min"
+  list_limits >/tmp/limits
+  start_lone_host
+  start_puppet in_cgroup pod/container/inner unlimited
+  await "has_margin 72 && is_listed container"
+  expect_same_limits "now that it has been found"
+  perform "grow 84" check
+  is_paged || fail "no page has left"
+  expect_same_limits "now that it is paged"
   spillway attach --cgroup "$cgroup" 3>&- 2>/tmp/attach &
-  attach=$!
   await "grep -q 'attached to' /tmp/attach"
-  [ "$(cat "$cgroup/memory.swap.max")" = "$before" ] || fail "it has lost its total"
+  expect_same_limits "now that it is attached"
+  ! spillway swap off || fail "the swap went off, though its pages do not fit"
+  expect_same_limits "after a swap off that was refused"
+  perform check
   ends_with 0
-  wait $attach
+  expect_kills 0
+  spillway swap off
+  await has_no_margin
+  expect_same_limits "after swap off"
+  remove_container
+  stop_host
 }
 
-# Bugs 850 and 462.
-limits_come_back_when_the_agent_missed_the_end() {
-  start_pod missed
+an_owners_memory_high_stays() {
+  make_container 144 144M
+  echo 72M >"$cgroup/memory.high"
+  start_puppet in_cgroup pod/container unlimited
+  await "is_listed container"
+  perform "grow 84" check
+  is_paged || fail "no page has left"
+  echo 160M >"$cgroup/memory.max"
+  signal_agent TERM
+  await agent_is_gone
+  start_agent 3>&-
+  await "is_listed container"
+  [ "$(cat "$cgroup/memory.high")" = $((72 * MIB)) ] || fail "its memory.high is $(cat "$cgroup/memory.high")"
+  ends_with 0
+  remove_container
+}
+
+can_be_resized_either_way() {
+  start_container 72 144M
+  echo 128M >"$cgroup/memory.max"
+  await "has_margin 128"
+  perform "grow 96" check
+  [ "$(cat "$cgroup/memory.swap.current")" = 0 ] || fail "it is paged, though it fits its new limit"
+  say "a limit under what is resident"
+  echo 160M >"$cgroup/memory.swap.max"
+  echo 80M >"$cgroup/memory.max"
+  await "has_margin 80"
+  perform check
+  { has_limit 80 && is_paged; } || fail "the limit does not hold"
+  spillway status --json | grep -q "\"allowance_bytes\": $((160 * MIB))" || fail "the status has another allowance"
+  echo max >"$cgroup/memory.max"
+  await has_no_margin
+  ends_with 0
+  expect_kills 0
+  remove_container
+}
+
+# is_killed_by_the_kernel COMMAND...: and the container's other process lives.
+is_killed_by_the_kernel() {
+  start_container 72 16M
+  rm -f /tmp/ended
+  (in_cgroup pod/container/inner unlimited "$@" || echo $? >/tmp/ended) 3>&- &
+  await "[ -s /tmp/ended ]"
+  grep -q -x 137 /tmp/ended || fail "$1 has ended with $(cat /tmp/ended)"
+  expect_kills 1
+  perform check
+  await "has_margin 72"
+  ends_with 0
+  remove_container
+}
+
+past_its_allowance_the_kernel_kills() {
+  is_killed_by_the_kernel page_checker hold anonymous 120 /tmp
+  say "memory that cannot be paged"
+  truncate -s 120M /var/tmp/index
+  is_killed_by_the_kernel lock_file /var/tmp/index /tmp/locked
+}
+
+# outlives_the_agent SIGNAL
+outlives_the_agent() {
+  start_container 72 144M
+  list_limits >/tmp/limits
+  perform "grow 76"
+  signal_agent "$1"
+  [ "$1" = STOP ] || await "agent_is_gone && has_no_margin"
+  perform "grow 8" check
+  is_paged || fail "no page has left"
+  expect_same_limits "after SIG$1"
+  if [ "$1" = STOP ]; then signal_agent CONT; else start_agent 3>&-; fi
+  await "has_margin 72 && is_listed container"
+  perform check
+  expect_same_limits "under the next agent"
+  ends_with 0
+  expect_kills 0
+  remove_container
+}
+
+the_kernel_kills_without_an_agent() {
+  start_container 72 16M
   signal_agent KILL
-  await "! spillway status >/dev/null"
-  ends_with 0
-  wait $attach
-  has_limit 16 || fail "attach has left the limit at $(cat "$cgroup/$limit_file")"
-  start_next_agent
-  await pod_has_its_own_limit
-  rm /dev/shm/sandbox
+  send "grow 120"
+  await has_answered
+  ends_with 137
+  expect_kills 1
+  remove_container
+  start_agent
 }
 
-# Bug 849.
-pod_has_its_limit_back_once_it_is_emptied() {
-  start_pod emptied
-  sh -c "$enter" "$pod/sandbox" dd if=/dev/zero of=/dev/shm/sandbox bs=1M count=20
+# The slice is closed as system.slice is, and the container as by Docker's --memory-swap or the kubelet's NoSwap.
+what_has_not_opted_in_is_never_paged() {
+  in_closed_cgroup services.slice unlimited true
+  echo +memory >"$top/services.slice/cgroup.subtree_control"
+  make_container 32 0
+  start_lone_host "attach_under = \"$POD\""
+  for name in services.slice/service pod/container; do
+    mkdir -p "$top/$name"
+    start_checker small hold anonymous 1 in_cgroup $name 32
+    sleep 1
+    start_checker large hold anonymous 40 in_cgroup $name 32
+    finish_checker large 137
+    finish_checker small 0
+    grep -q -x max "$top/$name/memory.high" || fail "$name has been given a margin"
+  done
+  in_cgroup services.slice/service unlimited spillway run --memory 16M -- true 2>&1 | grep spillway.slice ||
+    fail "a job in a closed slice was not refused with the remedy"
+  ! timeout 20 spillway attach --cgroup "$top/services.slice/service" || fail "it has attached in a closed slice"
+  ! grep -v -x 0 "$top/services.slice/memory.swap.max" "$cgroup/memory.swap.max" || fail "those have been opened"
+  grep -q -x "pswpout 0" /proc/vmstat || fail "pages went to swap"
+}
+
+# It follows the scene above, whose agent has the default total_multiple.
+attach_under_gives_an_allowance_once() {
+  cgroup=$POD/found
+  start_puppet in_cgroup pod/found 72
+  await "has_margin 72 && ! grep -q max $cgroup/memory.swap.max"
+  has_limit 72 || fail "its limit is $(cat "$cgroup/memory.max")"
+  echo 100M >"$cgroup/memory.swap.max"
+  signal_agent KILL
+  await agent_is_gone
+  start_agent 3>&-
+  await "has_margin 72 && is_listed found"
+  perform "grow 80" check
+  [ "$(cat "$cgroup/memory.swap.max")" = $((100 * MIB)) ] || fail "the owner's allowance has been replaced"
   ends_with 0
-  wait $attach
-  rm /dev/shm/sandbox
-  await pod_has_its_own_limit
+}
+
+# With a swap_size of 64M, which a neighbour uses up.
+waits_while_swap_size_is_used_up() {
+  start_checker neighbour hold anonymous 1 in_cgroup neighbour unlimited
+  in_cgroup neighbour unlimited dd if=/dev/zero of=/dev/shm/hog bs=1M count=72
+  await 'echo 72M >$top/neighbour/memory.reclaim; grep -q -E "^SwapFree: *[0-9]{1,3} kB" /proc/meminfo'
+  start_container 72 96M
+  spillway doctor | grep "^warn.*swap_size" || fail "the doctor does not say that the allowances are too large"
+  send "grow 88"
+  await 'is_listed "waiting for swap" || has_answered'
+  sleep 10
+  expect_kills 0
+  rm /dev/shm/hog
+  perform check
+  ends_with 0
+  expect_kills 0
+}
+
+# As ZGC does, it gives a file in memory its size, and then allocates all of it in one call.
+one_fallocate_may_pass_a_resident_size() {
+  make_container 400 0
+  start_puppet in_cgroup pod/container unlimited
+  spillway attach --cgroup "$cgroup" --memory 192M 3>&- &
+  await "is_listed container"
+  in_cgroup pod/container unlimited sh -c 'truncate -s 216M /dev/shm/heap && fallocate -l 216M /dev/shm/heap' ||
+    fail "the call has failed"
+  await '[ "$(cat "$cgroup/memory.current")" -le $((192 * MIB)) ]'
+  has_limit 400 || fail "its limit is $(cat "$cgroup/memory.max")"
+  rm /dev/shm/heap
+  ends_with 0
 }

@@ -1,24 +1,9 @@
 # shellcheck shell=dash
 # Makes the guest a host that is not modelled. It follows guest.sh.
 export SPILLWAY_AGENT=/var/tmp/host/agent.sock
-if [ -d /sys/fs/cgroup/memory ]; then
-  top=/sys/fs/cgroup/memory limit_file=memory.limit_in_bytes
-else
-  top=/sys/fs/cgroup limit_file=memory.max
-fi
-
-# in_cgroup NAME LIMIT_MIB|unlimited COMMAND...
-in_cgroup() {
-  local cgroup="$top/$1"
-  mkdir -p "$cgroup"
-  [ "$2" = unlimited ] || echo "$2M" >"$cgroup/$limit_file"
-  shift 2
-  # shellcheck disable=SC2016
-  sh -c 'echo $$ >"$0/cgroup.procs" && exec "$@"' "$cgroup" "$@"
-}
 
 start_agent() {
-  in_cgroup agent unlimited spillway agent --config /var/tmp/host/agent.toml 2>>/var/tmp/host/agent.log &
+  in_closed_cgroup agent unlimited spillway agent --config /var/tmp/host/agent.toml 2>>/var/tmp/host/agent.log &
   await "spillway status >/dev/null && [ -e /run/spillway-swap/on ] && [ -s /run/spillway-swap/standby.pid ]"
   echo -900 >/proc/"$(cat /var/tmp/host/agent.pid)"/oom_score_adj # As its unit does.
 }
@@ -34,7 +19,7 @@ pid_file = "agent.pid"
 secret_file = "secret"
 disk_directory = "disk"
 slab = "4M"
-swap_size = "1G"
+swap_size = "${swap_size:-1G}"
 $2
 END
   start_agent

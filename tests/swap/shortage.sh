@@ -23,7 +23,7 @@ report_kills() {
 
 # flood SOCKETS: each takes in up to 2 MiB.
 flood() {
-  killable 0 in_cgroup flood unlimited unread_sockets 10.0.2.2 "${FLOOD_PORT:?}" "$1" &
+  killable 0 in_closed_cgroup flood unlimited unread_sockets 10.0.2.2 "${FLOOD_PORT:?}" "$1" &
 }
 
 meet_other_guest() { nc 10.0.2.2 "${MEETING_PORT:?}" -e head -n 1; }
@@ -85,7 +85,7 @@ start_paging() {
 
 # eat_all_memory: a program that may not swap, and which alone deserves to be killed.
 eat_all_memory() {
-  start_checker eater hold anonymous 1000 killable 0 in_cgroup eater unlimited
+  start_checker eater hold anonymous 1000 killable 0 in_closed_cgroup eater unlimited
   finish_checker eater 137
   say "the eater has been killed"
   await_progress
@@ -111,7 +111,7 @@ pages_while_sockets_are_at_their_limit() {
 
 # The host has less available than the watchdog calls short, and all of that is page cache.
 silent_donors_kill_nobody() {
-  start_checker ballast hold anonymous $(($(available_mib) - 24)) killable 0 in_cgroup ballast unlimited
+  start_checker ballast hold anonymous $(($(available_mib) - 24)) killable 0 in_closed_cgroup ballast unlimited
   ip link set eth0 down
   dd if=/dev/zero of=/var/tmp/cached bs=1M count=64 2>/dev/null &
   sleep 12

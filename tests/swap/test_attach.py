@@ -5,8 +5,8 @@ import subprocess
 
 import pytest
 
-from harness import MIB, SPILLWAY, wait_until
-from harness.cgroup import Cgroup
+from harness import MIB
+from harness.cgroup import V2, Cgroup
 from harness.puppet import PROGRAMS, PUPPET, Puppet
 from swap.hazards import WITHOUT_RSEQ_ON_V1
 
@@ -26,21 +26,6 @@ def puppet(cgroup, start_process):
     puppet = Puppet(start_process(cgroup.wrap([PUPPET])))
     puppet.do("grow 32", "share 16")
     return puppet
-
-
-@pytest.fixture
-def attach(cluster, start_process):
-    def start(cgroup, *options):
-        process = start_process([SPILLWAY, "attach", "--announce", "--agent", cluster[0].socket, "--cgroup", cgroup.path,
-                                 *options])
-        assert process.stdout.readline() == "attached\n"
-        return process
-
-    return start
-
-
-def limit_of(cgroup):
-    return int(cgroup.limit_file.read_text())
 
 
 def test_it_takes_over_and_lets_go_twice(puppet, attach):
@@ -97,17 +82,21 @@ def test_a_container_that_locks_its_cgroup_does_not_keep_it_out(cgroup, attach, 
     attach(cgroup)
 
 
-def test_rewriting_the_total_of_a_container_with_a_resident_size_does_not_lower_it(cleanup, attach, start_process):
-    cgroup = cleanup.enter_context(Cgroup.create(4 * LIMIT))
-    puppet = Puppet(start_process(cgroup.wrap([PUPPET])))
-    attach(cgroup, "--memory", LIMIT)
-    puppet.do("grow 144")
-    for _ in range(5):
-        cgroup.limit_file.write_text(str(4 * LIMIT))
-        wait_until(lambda: limit_of(cgroup) == LIMIT, "the limit is the resident size")
-        with pytest.raises(OSError):
-            cgroup.limit_file.write_text("no number")
-    puppet.do("grow 96", "check")
+def test_past_its_total_the_kernel_kills_and_counts_that(cgroup, attach, start_process):
+    process = start_process(cgroup.wrap([PUPPET]))
+    puppet = Puppet(process)
+    attach(cgroup, "--total", 2 * LIMIT)
+    puppet.do("grow 176", "check")
+    puppet.send("grow 400")
+    assert (process.wait(60), cgroup.oom_kills()) == (-signal.SIGKILL, 1)
+    assert int(cgroup.limit_file.read_text()) == LIMIT
+
+
+@pytest.mark.skipif(V2, reason="cgroup v2 has memory.high")
+def test_cgroup_v1_has_no_resident_size(cluster, cgroup):
+    result = cluster[0].command("attach", "--cgroup", cgroup.path, "--memory", "32M", check=False, timeout=10)
+    assert result.returncode != 0 and "v2" in result.stderr
+    assert int(cgroup.limit_file.read_text()) == LIMIT
 
 
 def test_a_cgroup_without_a_limit_is_refused(cluster):

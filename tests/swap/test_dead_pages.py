@@ -13,7 +13,7 @@ pytestmark = pytest.mark.swap
 
 @pytest.mark.alone
 def test_a_killed_containers_pages_are_freed_within_30_seconds(cluster, cleanup):
-    # With the agent's reclaimers on one processor too, the two share nearly every cluster of slots.
+    # With the agent's threads on one processor too, the two share nearly every cluster of slots.
     processor = min(os.sched_getaffinity(0))
     for thread in os.listdir(f"/proc/{cluster[0].pid}/task"):
         os.sched_setaffinity(int(thread), [processor])

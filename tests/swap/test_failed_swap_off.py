@@ -13,7 +13,7 @@ on_each_kernel = pytest.mark.parametrize("kernel, transport", [
 
 def check(scripts, scenes, kernel, transports, **options):
     commands = "".join((HERE / name).read_text() for name in (*scripts, "failed_swap_off.sh")) + scenes
-    return run_checks("adviser.sh", commands, kernel, transports, processors=2, **options)
+    return run_checks("jobs.sh", commands, kernel, transports, processors=2, **options)
 
 
 @on_each_kernel
@@ -28,17 +28,10 @@ def test_a_host_that_lacks_the_memory_refuses():
 
 
 def test_a_real_host_keeps_swap_off_and_refuses_loop_devices():
-    scenes = "a_found_container_stays_released; only_a_modelled_host_may_use_a_loop_device"
+    scenes = "swap_stays_off_beside_a_found_container; only_a_modelled_host_may_use_a_loop_device"
     assert check(["real_host.sh"], scenes, "6.12", ["ublk", "loop"], cluster=None) == 0
 
 
-@pytest.mark.long
-def test_a_pod_without_a_total_gets_room():
-    status = check(["waiting.sh"], "a_pod_without_a_total_gets_room", "6.12", ["ublk"],
-                   cluster=["--set", 'engine = "swap"'])
-    assert status == 0
-
-
 def test_containers_are_paged_again_after_a_stop_and_a_start():
-    scenes = "a_job_outlives_a_stop_and_a_start; a_unit_gets_its_own_limits_back"
+    scenes = "a_job_outlives_a_stop_and_a_start"
     assert check(["real_host.sh"], scenes, "6.12", ["ublk"], cluster=None) == 0

@@ -12,5 +12,5 @@ CLUSTER = ["--set", 'engine = "swap"\ndisk_limit = "0"\nswap_areas = 1', "--lend
 def test_killed_with_shared_memory():
     commands = "ln -s cluster/host0 /var/tmp/host\n" + "".join(
         (HERE / "scenes" / name).read_text() for name in ("common.sh", "killed_with_shared_memory.sh"))
-    status = run_checks("adviser.sh", commands, "6.12", ["ublk"], cluster=CLUSTER, processors=2, seconds=600)
+    status = run_checks("jobs.sh", commands, "6.12", ["ublk"], cluster=CLUSTER, processors=2, seconds=600)
     assert status == 0

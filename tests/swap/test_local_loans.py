@@ -216,14 +216,13 @@ def test_a_host_that_runs_short_calls_its_loans(cleanup, host, contain):
     container.finish()
 
 
-def test_letting_go_of_an_attached_cgroup_leaves_it_no_loan(cleanup, host, start_process):
+def test_no_loan_raises_an_owners_limit(cleanup, host, start_process, attach):
     cgroup = cleanup.enter_context(Cgroup.create(LIMIT))
     puppet = Puppet(start_process(cgroup.wrap([PUPPET])))
-    attach = start_process([SPILLWAY, "attach", "--agent", host.socket, "--cgroup", cgroup.path])
-    grow_on_loan(puppet, 96)
-    attach.terminate()
-    assert (attach.wait(30), limit_of(puppet)) == (0, LIMIT)
-    puppet.do("check")
+    attach(cgroup)
+    puppet.do("grow 80", "check", "grow 112", "check")
+    assert puppet.bytes_out() >= 48 * MIB
+    assert (limit_of(puppet), host.status()["local_lent_bytes"]) == (LIMIT, 0)
 
 
 @pytest.mark.alone

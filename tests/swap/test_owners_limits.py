@@ -1,4 +1,4 @@
-"""The limits that owners have given hold, are read rightly, and come back. See owners_limits.sh."""
+"""The kernel enforces and kills, at limits that only their owners write. See owners_limits.sh."""
 
 import pytest
 
@@ -6,15 +6,20 @@ from swap.guests import HERE, run_checks
 
 pytestmark = pytest.mark.guest
 
-SCENES = ["holds_the_limit_through_small_fallocates", "hook_goes_by_the_owners_limit",
-          "attach_keeps_the_total_of_a_hooks_container",
-          "pod_has_its_limit_back_once_it_is_emptied", "limits_come_back_when_the_agent_missed_the_end"]
+SCENES = {
+    "limits": ["limits_are_never_rewritten", "start_lone_host", "an_owners_memory_high_stays",
+               "can_be_resized_either_way"],
+    "kills": ["start_lone_host", "past_its_allowance_the_kernel_kills", "the_kernel_kills_without_an_agent",
+              "one_fallocate_may_pass_a_resident_size"],
+    "agent": ["start_lone_host", *(f"outlives_the_agent {signal}" for signal in ("KILL", "TERM", "STOP"))],
+    "opting_in": ["what_has_not_opted_in_is_never_paged", "attach_under_gives_an_allowance_once"],
+    "swap_size": ["swap_size=64M", "start_lone_host", "waits_while_swap_size_is_used_up"],
+}
 
 
-@pytest.mark.parametrize("scenes", [
-    pytest.param(SCENES, id="small"),
-    pytest.param(["makes_four_large_fallocates_at_once"], id="large", marks=pytest.mark.long)])
-def test_the_owners_limits(scenes):
-    commands = "".join((HERE / name).read_text() for name in ("waiting.sh", "owners_limits.sh"))
-    commands += "".join(f"say {scene}; {scene}\n" for scene in scenes)
-    assert run_checks("adviser.sh", commands, "6.12", ["ublk"], cluster=["--set", 'engine = "swap"'], processors=2) == 0
+@pytest.mark.parametrize("name", SCENES)
+@pytest.mark.parametrize("kernel", ["6.12", pytest.param("7.x", marks=pytest.mark.long)])
+def test_a_containers_limits_belong_to_its_owner(kernel, name):
+    commands = "".join((HERE / script).read_text() for script in ("jobs.sh", "owners_limits.sh"))
+    commands += "".join(f"say '{scene}'; {scene}\n" for scene in SCENES[name])
+    assert run_checks("real_host.sh", commands, kernel, ["ublk"], cluster=None, memory="1G", processors=2) == 0

@@ -88,7 +88,7 @@ def test_another_memory_tester_passes(contain, tool):
     assert container.finish().report["paged_out_bytes"] > 0
 
 
-@pytest.mark.xfail(reason="bug 370: the call can fill so small a limit before the adviser sees it", raises=KnownFailure)
+@pytest.mark.xfail(reason="bug 370: the call can fill so small a limit before the agent sees it", raises=KnownFailure)
 def test_one_fallocate_can_be_larger_than_the_limit(contain):
     limit = HAZARD_LIMIT_MIB * MIB
     outcome = contain(limit, sys.executable, "-c", ONE_LARGE_FALLOCATE, 2 * limit).finish()

@@ -23,16 +23,17 @@ def test_a_job_that_is_killed_in_a_full_pool_ends(kernel, transport):
         kill -KILL $program
         await "! kill -0 $program"
     """ + END
-    assert run_checks("adviser.sh", commands, kernel, [transport], cluster=[*NO_DISK, "--lend", "32M"], processors=2) == 0
+    assert run_checks("jobs.sh", commands, kernel, [transport], cluster=[*NO_DISK, "--lend", "32M"], processors=2) == 0
 
 
 def test_a_cgroup_that_is_being_reclaimed_from_can_be_removed():
-    """Bug 830. The shell stands in for the adviser's thread, which is caught there only by chance."""
+    """Bug 830. The shell stands in for a thread of the agent's, which is caught there only by chance."""
     commands = """
         mkdir -p $top/ended
         echo 256M >$top/ended/memory.max
         start_puppet sh -c 'echo $$ >"$0/cgroup.procs" && yes | head -c 16777216 >/dev/shm/left; exec "$@"' $top/ended
-        echo '{"pid": '$job', "id": "ended", "annotations": {"spillway.enable": "true"}}' | spillway hook
+        spillway attach --cgroup $top/ended 3>&- &
+        await "is_listed ended"
         kill -STOP $(cat /var/tmp/cluster/host[1-9]/agent.pid)
         ends_with 0
         (trap : USR1; echo 16M >$top/ended/memory.reclaim) &
@@ -45,7 +46,7 @@ def test_a_cgroup_that_is_being_reclaimed_from_can_be_removed():
         await "[ -e /tmp/removed ]"
         say "it has gone"
     """ + END
-    assert run_checks("adviser.sh", commands, "6.12", ["ublk"], cluster=NO_DISK, processors=2) == 0
+    assert run_checks("jobs.sh", commands, "6.12", ["ublk"], cluster=NO_DISK, processors=2) == 0
 
 
 @pytest.mark.long
@@ -66,7 +67,7 @@ def test_a_killed_reader_fails_no_writes():
         grep -q shmem_swapin /proc/$reader/stack || fail "it did not wait"
         ! dmesg | grep Write-error || fail "writes have failed"
     """ + END
-    assert run_checks("adviser.sh", commands, "6.12", ["ublk"], cluster=NO_DISK, processors=2) == 0
+    assert run_checks("jobs.sh", commands, "6.12", ["ublk"], cluster=NO_DISK, processors=2) == 0
 
 
 @pytest.mark.long
@@ -88,5 +89,5 @@ def test_a_killed_job_ends_within_30_seconds_on_cgroup_v1(obstacle, lend):
         ! kill -0 $program || verdict=3
         echo "script ended with status $verdict"; reboot -n -f
     """
-    status = run_checks("adviser.sh", commands, "6.1", ["nbd"], cluster=[*NO_DISK, "--lend", lend], processors=2)
+    status = run_checks("jobs.sh", commands, "6.1", ["nbd"], cluster=[*NO_DISK, "--lend", lend], processors=2)
     assert status == 0

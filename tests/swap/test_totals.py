@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import MIB
-from harness.cgroup import V2, Cgroup
+from harness.cgroup import Cgroup
 from harness.checks import give_up
 from harness.puppet import PROGRAMS, PUPPET, Puppet
 
@@ -16,8 +16,6 @@ pytestmark = [pytest.mark.swap, pytest.mark.shares_cluster]
 
 RESIDENT, TOTAL = 64 * MIB, 192 * MIB
 KILLED = 128 + signal.SIGKILL
-LIMIT_AT_THE_TOP = "/sys/fs/cgroup/" + ("memory.max" if V2 else "memory/memory.limit_in_bytes")
-ANNOTATIONS = {"spillway.enable": "true", "spillway.memory": "64Mi"}
 
 
 def test_showing_the_total_leaves_no_mount_on_the_host(contain):
@@ -89,20 +87,6 @@ def test_a_total_below_the_resident_size_is_refused(contain):
     assert outcome.status == 1 and "--total includes --memory" in outcome.log
 
 
-@pytest.mark.parametrize("options", [{"user_namespace": True}, {"name_suffix": "-team\\x2da b"}],
-                         ids=["in a user namespace", "whatever its cgroup is called"])
-def test_an_annotated_containers_own_limit_is_its_total(start_under_runc, options):
-    container = start_under_runc(TOTAL, ANNOTATIONS, **options)
-    puppet = container.puppet()
-    puppet.do("grow 176", "check")
-    seen = container.control("exec", container.name, "busybox", "cat", LIMIT_AT_THE_TOP).stdout
-    assert (int(seen), int(container.cgroup.limit_file.read_text())) == (TOTAL, RESIDENT)
-    assert container.cgroup.peak_bytes() <= RESIDENT + 8 * MIB
-    puppet.send("grow 32")
-    assert container.runtime.wait(20) == KILLED
-    assert "its total is 192.0 MiB" in container.log()
-
-
 DEEP = """
 import os, sys
 os.chdir(sys.argv[1])
@@ -155,21 +139,12 @@ RUNTIMES = {
 
 
 @pytest.mark.repeats
-@pytest.mark.parametrize("way_in", ["run", "hook"])
 @pytest.mark.parametrize("runtime", RUNTIMES)
-def test_a_runtime_at_its_defaults_sizes_itself_from_the_total(contain, start_under_runc, runtime, way_in):
+def test_a_runtime_at_its_defaults_sizes_itself_from_the_total(contain, runtime):
     if not Path("/var/cache/spillway-engines/installed.json").exists():
         give_up("THE RUNTIMES ARE UNTESTED: run bench/engines/install")
     resident, total = 256 * MIB, 2560 * MIB
     command = [shutil.which(RUNTIMES[runtime][0]), *RUNTIMES[runtime][1:]]
-    if way_in == "run":
-        outcome = contain(resident, *command, options=("--total", total)).finish()
-        status, output = outcome.status, outcome.output
-        assert outcome.report["paged_out_bytes"] > 0
-    else:
-        container = start_under_runc(total, {**ANNOTATIONS, "spillway.memory": str(resident)},
-                                     ["/usr/bin/env", "PATH=/usr/bin", *command],
-                                     host_folders=("/usr", "/lib", "/lib64", "/etc", "/var/cache"))
-        output, _ = container.runtime.communicate(timeout=120)
-        status = container.runtime.returncode
-    assert status == 0 and int(output) == pytest.approx(total, rel=0.05)
+    outcome = contain(resident, *command, options=("--total", total)).finish()
+    assert outcome.report["paged_out_bytes"] > 0
+    assert outcome.status == 0 and int(outcome.output) == pytest.approx(total, rel=0.05)

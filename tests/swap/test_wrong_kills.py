@@ -1,4 +1,4 @@
-"""Neither the watchdog nor the adviser kills a program that does not deserve it. See wrong_kills.sh."""
+"""Neither the watchdog nor `run` kills a program that does not deserve it. See wrong_kills.sh."""
 
 import pytest
 
@@ -30,4 +30,4 @@ def test_what_the_kernel_can_drop_does_not_count_toward_the_total(kernel, transp
         try unmap 44M
         [ -z "$killed" ] || fail "these have not ended well:$killed"
     """
-    assert run_checks("adviser.sh", commands, kernel, [transport], cluster=["--set", 'engine = "swap"'], processors=2) == 0
+    assert run_checks("jobs.sh", commands, kernel, [transport], cluster=["--set", 'engine = "swap"'], processors=2) == 0

@@ -1,10 +1,8 @@
 # shellcheck shell=dash disable=SC2016,SC2154
 # A job that fits its total waits, and is neither killed nor sees a call fail.
-# test_adviser_guests.py runs these after adviser.sh, on a host with 64 MiB of swap.
-enter='echo $$ >"$0/cgroup.procs" && exec "$@"'
-signal_agent() { kill "-$1" "$(cat /var/tmp/cluster/host0/agent.pid)"; }
+# test_jobs_in_guests.py runs these after jobs.sh. Those that call hog_swap need a host with 64 MiB of swap.
+
 waits_or_has_ended() { grep -q "is waiting, with" /var/tmp/cluster/host0/agent.log || ! kill -0 "$job"; }
-is_frozen() { (cd /sys/fs/cgroup/freezer/spillway-frozen-* && grep -q FROZEN freezer.state && grep -q . tasks); }
 is_past_its_limit() { [ "$(cat "$cgroup/memory.current")" -gt $((16 * MIB + MIB / 4)) ] || ! kill -0 "$job"; }
 
 # Takes 48 MiB of the swap, until /dev/shm/hog is removed.
@@ -27,6 +25,42 @@ holds_the_limit_while_it_writes_a_tmpfs_file() {
   start_puppet spillway run --memory 16M -- sh -c 'dd if=/dev/zero of=/dev/shm/file bs=64k count=512 && exec "$0"'
   [ "$(cat "$top"/spillway-"$job"-*/"$peak_file")" -le $((16 * MIB)) ] || fail "it has passed its limit"
   rm /dev/shm/file
+  ends_with 0
+}
+
+# Bug 839.
+holds_the_limit_through_small_fallocates() {
+  start_puppet spillway run --memory 32M -- sh -c 'memory_habits reserves 96 && exec "$0"'
+  peak=$(cat "$top"/spillway-"$job"-*/"$peak_file")
+  say "its peak is $((peak / MIB)) MiB"
+  [ "$peak" -le $((40 * MIB)) ] || fail "it has passed its limit"
+  ends_with 0
+}
+
+# Bug 988.
+makes_four_large_fallocates_at_once() {
+  spillway run --memory 128M --total 600M -- sh -c '
+    for n in 1 2 3 4; do fallocate -l 120M /dev/shm/part$n || touch /tmp/refused & done; wait; rm /dev/shm/part?'
+  [ ! -e /tmp/refused ] || fail "a call has failed"
+}
+
+# Bug 828.
+reader_of_an_ended_jobs_file_lives() {
+  spillway run --memory 16M -- sh -c 'yes | head -c 100663296 >/dev/shm/left'
+  spillway run --memory 24M --total 30M -- md5sum /dev/shm/left || fail "the status is $?"
+  rm /dev/shm/left
+  await '! ls -d "$top"/spillway-[0-9]* >/dev/null'
+}
+
+# Its processes reclaim far more than they need, and so fill its share with copies.
+crowd_that_fits_its_two_limits_ends() {
+  echo always >/sys/kernel/mm/transparent_hugepage/enabled
+  spillway run --memory 128M --borrow-limit 32M --disk-limit 16M -- sh -c '
+    for n in $(seq 18); do mkdir /tmp/$n; page_checker hold anonymous 8 /tmp/$n & jobs="$jobs $!"; done
+    for job in $jobs; do wait $job || exit; done' &
+  job=$!
+  await '[ "$(ls /tmp/*/filled | wc -l)" = 18 ]'
+  for n in $(seq 18); do touch "/tmp/$n/stop"; done
   ends_with 0
 }
 
@@ -55,77 +89,12 @@ waits_for_a_stalled_device_without_an_agent() {
   ends_with 0
 }
 
-# On version 2, where memory.max is no longer the limit.
-reads_its_limit_and_follows_its_owner() {
+# On version 2, where a job's memory.max is not its limit.
+reads_its_limit() {
   [ "$(spillway run --memory 16M -- cat /sys/fs/cgroup/memory.max)" = $((16 * MIB)) ] || fail "it reads another limit"
-  start_run --memory 16M --total 32M
-  for size in 32 20; do
-    echo ${size}M >"$cgroup/memory.max"
-    await "is_held_to $size"
-  done
-  ends_with 0
 }
 
-reads_its_limit_under_the_hook() {
-  cgroup=$top/hooked
-  mkdir "$cgroup"
-  echo 16M >"$cgroup/memory.max"
-  start_puppet sh -c "$enter" "$cgroup" unshare -m
-  echo "{\"pid\": $job, \"id\": \"hooked\", \"annotations\": {\"spillway.enable\": \"true\"}}" | spillway hook
-  ! has_limit 16 || fail "the kernel would kill it at its limit"
-  [ "$(cat "/proc/$job/root$cgroup/memory.max")" = $((16 * MIB)) ] || fail "it reads another limit"
-  ends_with 0
-}
-
-# start_pod NAME OPTIONS...: as under Kubernetes, its limit is its container's, and its sandbox takes some of it.
-start_pod() {
-  pod=$top/$1 cgroup=$top/$1/container
-  shift
-  mkdir -p "$pod/sandbox" "$cgroup" /tmp/bundle
-  [ "$limit_file" != memory.max ] || echo +memory >"$pod/cgroup.subtree_control"
-  echo 16M | tee "$pod/$limit_file" >"$cgroup/$limit_file"
-  sh -c "$enter" "$pod/sandbox" dd if=/dev/zero of=/dev/shm/sandbox bs=1M count=2
-  sed 's/@/io.kubernetes.cri./g' >/tmp/bundle/config.json <<END
-{"annotations": {"@container-type": "container", "@sandbox-namespace": "a", "@sandbox-name": "b", "@container-name": "c"}}
-END
-  start_puppet sh -c "$enter" "$cgroup"
-  spillway attach --cgroup "$cgroup" --bundle /tmp/bundle "$@" 3>&- &
-  attach=$!
-  await "is_listed a/b/c"
-}
-
-pod_has_its_own_limit() { [ "$(cat "$pod/$limit_file")" = $((16 * MIB)) ]; }
-
-# Bug 462, on version 2.
-gives_a_pod_its_limit_back() {
-  start_pod resized
-  echo max >"$cgroup/memory.max"
-  await 'grep -q -E "max|[0-9]{12}" "$pod/memory.max"'
-  echo 16M >"$cgroup/memory.max"
-  await "is_held_to 16"
-  spillway swap off
-  perform "grow 24"
-  rm /dev/shm/sandbox
-  ends_with 0
-  wait $attach
-  await pod_has_its_own_limit
-}
-
-# Bug 364.
-waits_in_a_pod() {
-  start_pod pod --total 96M
-  hog_swap
-  send "grow 36"
-  await waits_or_has_ended
-  rm /dev/shm/hog /dev/shm/sandbox
-  perform "grow 1"
-  ends_with 0
-  wait $attach
-  await "rmdir $cgroup"
-  await pod_has_its_own_limit
-}
-
-# Bug 365. All of its growth is in one read(), which cannot be frozen.
+# Bug 365. All of its growth is in one read().
 finishes_a_call_when_swap_is_full() {
   hog_swap
   truncate -s 48M /var/tmp/sparse
@@ -138,53 +107,19 @@ finishes_a_call_when_swap_is_full() {
   grep -q "^1+0 records in" /tmp/dd || fail "$(cat /tmp/dd)"
 }
 
-stop_agent_if_job_is_frozen() {
-  is_frozen || return
-  signal_agent STOP
-  sleep 1
-  is_frozen || ! signal_agent CONT
-}
-
-# Bug 365. The next agent has to thaw it. Without its cgroup, the hog's file is charged to its reader, and so stays in swap.
-calls_wait_when_swap_is_full() {
-  hog_swap
-  await 'rmdir "$top"/spillway-[0-9]*; ! ls -d "$top"/spillway-[0-9]* >/dev/null'
-  spillway run --memory 16M -- dd if=/dev/shm/hog of=/dev/shm/copy bs=64k &
-  job=$!
-  await "stop_agent_if_job_is_frozen || ! kill -0 $job"
-  signal_agent KILL
-  sleep 1
-  kill -0 $job || fail "it has not waited"
-  : >/dev/shm/hog
-  spillway agent --config /var/tmp/cluster/host0/agent.toml 2>>/var/tmp/cluster/host0/agent.log &
-  await '! kill -0 $job'
-  ends_with 0
-  rm /dev/shm/hog /dev/shm/copy
-}
-
 # Bug 368.
 shows_a_stalled_page_in() {
-  start_run --memory 16M
+  start_run --memory 64M
   perform "grow 20"
-  echo 64M >"$cgroup/$limit_file"
-  await "is_held_to 64"
+  if is_v2; then reclaim=memory.reclaim; else reclaim=memory.force_empty; fi
+  await 'echo 20M >"$cgroup/$reclaim"; grep -q "^SwapCached: *0 " /proc/meminfo &&
+    grep -q -E "^VmSwap:.*[0-9]{5} kB" "/proc/$(pidof puppet)/status"'
   : >/var/tmp/cluster/host0/agent.log
   signal_server STOP
   send check
   await waits_or_has_ended
   await 'is_listed "waiting for swap"'
   signal_server CONT
-  ends_with 0
-}
-
-# Bug 466. No record tells of this limit, as when the adviser writes one just as it is told to let go.
-swap_off_raises_a_limit_that_has_just_changed() {
-  start_run --memory 16M --total 48M
-  signal_agent STOP
-  echo 14M >"$cgroup/$limit_file"
-  spillway swap off
-  signal_agent CONT
-  has_limit 48 || fail "its limit is $(cat "$cgroup/$limit_file")"
   ends_with 0
 }
 

@@ -1,11 +1,7 @@
 # shellcheck shell=dash disable=SC2016,SC2154
 # Six processes read into huge pages, well within their total, and a seventh has locked a little over half of the limit.
 # In the control it has locked a little under half.
-start_agent() {
-  sed -i 's/^swap_size.*/swap_size = "64M"/' /var/tmp/host/agent.toml
-  spillway agent --config /var/tmp/host/agent.toml 2>>/var/tmp/host/agent.log &
-  await "spillway status >/dev/null && [ -e /run/spillway-swap/on ]"
-}
+swap_size=64M
 start_lone_host
 locked=17M
 ! is_control || locked=11M

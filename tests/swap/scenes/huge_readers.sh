@@ -1,10 +1,6 @@
 # shellcheck shell=dash disable=SC2016,SC2154
 # Six processes read into huge pages, well within their total, and lock nothing. In the control the pages are small.
-start_agent() {
-  sed -i "s/^swap_size.*/swap_size = \"$swap_size\"/" /var/tmp/host/agent.toml
-  spillway agent --config /var/tmp/host/agent.toml 2>>/var/tmp/host/agent.log &
-  await "spillway status >/dev/null && [ -e /run/spillway-swap/on ]"
-}
+swap_size=64M
 start_lone_host
 ! is_control || echo never >/sys/kernel/mm/transparent_hugepage/enabled
 for round in 1 2 3 4 5 6; do

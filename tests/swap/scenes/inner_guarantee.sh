@@ -9,9 +9,5 @@ is_control || echo 96M >"$top/outer/service/memory.min"
 start_job attach spillway attach --cgroup "$top/outer" --memory 32M
 await "grep -q 'attached to' /tmp/attach/output"
 start_job job in_cgroup outer/service unlimited page_checker hold anonymous 48 .
-is_stuck() { grep -q "frozen 1" "$top/outer/cgroup.events" && grep -qx 0 "$top/outer/memory.swap.current"; }
-await "has_filled_or_ended job || is_stuck"
-if ! within 30 "has_filled_or_ended job"; then
-  ! is_stuck || bug_shows "it is frozen, with nothing in swap"
-fi
+await "has_filled_or_ended job"
 finish_checker job 0

@@ -15,13 +15,11 @@ for service in first second; do
 done
 if ! is_control; then
   start_job attach spillway attach --cgroup "$top/outer" --memory 80M
-  await "grep -q 'attached to' /tmp/attach/output && ! grep -qx 0 $slice/*/memory.swap.max"
+  await "grep -q 'attached to' /tmp/attach/output"
 fi
 start_job server in_cgroup outer/slice/first unlimited page_checker hold anonymous 44 .
 await "has_filled_or_ended server"
 ! in_cgroup outer/slice/second unlimited dd if=/dev/zero of=/tmp/files/log bs=1M count=400 || fail "the writer lives"
 say "the file has $(du -m /tmp/files/log)"
 end_job server
-[ "$status" != 137 ] || ! grep -q 'slice has passed its own limits' /var/tmp/host/agent.log ||
-  bug_shows "the adviser has killed the other service"
 finish_checker server 0

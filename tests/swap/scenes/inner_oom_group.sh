@@ -11,7 +11,7 @@ echo 0 >"$slice/memory.swap.max"
 echo 1 >"$slice/service/memory.oom.group"
 if ! is_control; then
   start_job attach spillway attach --cgroup "$top/outer" --memory 64M
-  await "grep -q 'attached to' /tmp/attach/output && ! grep -qx 0 $slice/memory.swap.max"
+  await "grep -q 'attached to' /tmp/attach/output"
 fi
 start_job helper in_cgroup outer/slice/service unlimited page_checker hold anonymous 1 .
 await "has_filled_or_ended helper"

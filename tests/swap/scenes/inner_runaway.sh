@@ -11,9 +11,5 @@ start_job job in_cgroup outer/main 200 page_checker hold anonymous 8 .
 await "has_filled_or_ended job"
 sleep 2
 sh -c 'echo $$ >"$0/cgroup.procs" && exec dd if=/dev/zero of=/dev/null bs=100M count=1' "$top/outer/worker" && fail "the worker lives"
-if [ "$killer" = kernel ]; then
-  grep -q '^oom [1-9]' "$top/outer/worker/memory.events.local"
-else
-  grep -q 'outer/worker has passed its own limits' /var/tmp/host/agent.log
-fi || fail "the worker has not been stopped at its own limits"
+grep -q '^oom [1-9]' "$top/outer/worker/memory.events.local" || fail "the worker has not been stopped at its own limits"
 finish_checker job 0

@@ -9,7 +9,7 @@ echo 96M >"$top/outer/slice/memory.max"
 for service in first second; do echo 0 >"$top/outer/slice/$service/memory.swap.max"; done
 if ! is_control; then
   start_job attach spillway attach --cgroup "$top/outer" --memory 64M
-  await "grep -q 'attached to' /tmp/attach/output && ! grep -qx 0 $top/outer/slice/second/memory.swap.max"
+  await "grep -q 'attached to' /tmp/attach/output"
 fi
 start_job job in_cgroup outer/main unlimited page_checker hold anonymous 8 .
 await "has_filled_or_ended job"
@@ -19,5 +19,4 @@ for service in first second; do
 done
 await '[ -s /tmp/first/status ] || [ -s /tmp/second/status ]'
 end_job job
-! grep -q "killing the container" /var/tmp/host/agent.log || bug_shows "the whole container was killed"
 finish_checker job 0

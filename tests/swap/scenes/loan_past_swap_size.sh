@@ -1,10 +1,6 @@
 # shellcheck shell=dash disable=SC2016,SC2154
 # The host has 64 MiB of swap, and lends a job 90 MiB, which are then called. In the control it has 1 GiB.
-is_control || start_agent() {
-  sed -i 's/^swap_size.*/swap_size = "64M"/' /var/tmp/host/agent.toml
-  spillway agent --config /var/tmp/host/agent.toml 2>>/var/tmp/host/agent.log &
-  await "spillway status >/dev/null && [ -e /run/spillway-swap/on ]"
-}
+is_control || swap_size=64M
 start_lone_host "$LOANS"
 start_job job spillway run --memory 32M --total 160M -- sh -c 'until [ -e more ]; do sleep 1; done; exec page_checker hold anonymous 122 .'
 await "spillway status | grep -q 'MiB  fits'"

@@ -7,10 +7,10 @@ is_watched() { find /proc/"$(cat /run/spillway-swap/serving)"/fd -type l -exec r
 start_lone_host "disk_limit = 0"
 first=session
 ! is_control || first=hog
-mkdir "$top/hog"
+in_closed_cgroup hog unlimited true
 mkfifo /tmp/commands
 for _ in 1 2 3 4; do # The kernel's own killer is often first, and right.
-  start_job hog killable in_cgroup $first unlimited sh -c 'exec puppet </tmp/commands'
+  start_job hog killable in_closed_cgroup $first unlimited sh -c 'exec puppet </tmp/commands'
   exec 3>/tmp/commands
   echo "grow 1" >&3
   await "grep -q ok /tmp/hog/output"

@@ -1,6 +1,6 @@
 # shellcheck shell=dash disable=SC2016,SC2154
 # A job reads 300 MiB in one call, under a limit of 16, with room in swap. In the control the pages are small.
-# It races with the adviser's reclaim, so it has five rounds.
+# It races with the agent's reclaim, so it has five rounds.
 start_lone_host
 ! is_control || echo never >/sys/kernel/mm/transparent_hugepage/enabled
 for _ in 1 2 3 4 5; do

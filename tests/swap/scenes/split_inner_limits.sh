@@ -16,5 +16,4 @@ await "has_filled_or_ended job"
 sleep 2
 ! in_cgroup outer/slice/service unlimited dd if=/dev/zero of=/dev/null bs=100M count=1 || fail "the runaway lives"
 end_job job
-! grep -q "killing the container" /var/tmp/host/agent.log || bug_shows "the whole container was killed"
 finish_checker job 0

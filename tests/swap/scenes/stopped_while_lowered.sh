@@ -1,5 +1,5 @@
 # shellcheck shell=dash disable=SC2154
-# `attach` gets SIGTERM just as the adviser begins to reclaim the page cache that fills the container.
+# `attach` gets SIGTERM just as the agent begins to reclaim the page cache that fills the container.
 start_lone_host
 truncate -s 300M /tmp/large
 start_checker job hold anonymous 8 in_cgroup full 256

@@ -1,23 +1,18 @@
-# shellcheck shell=dash
-# The adviser's checks, which test_adviser_guests.py runs after guest.sh.
-MIB=1048576
-if [ -d /sys/fs/cgroup/memory ]; then
-  top=/sys/fs/cgroup/memory limit_file=memory.limit_in_bytes peak_file=memory.max_usage_in_bytes
-else
-  top=/sys/fs/cgroup limit_file=memory.max peak_file=memory.peak
-fi
+# shellcheck shell=dash disable=SC2154
+# How to drive a puppet, and the checks of test_jobs_in_guests.py. It follows guest.sh.
 
 has_answered() { [ "$(wc -l </run/answers)" -ge "$asked" ] || ! kill -0 "$job" 2>/dev/null; }
 has_limit() { [ "$(cat "$cgroup/$limit_file")" = $(($1 * MIB)) ]; }
-# On version 2 it is the throttle that holds a paged container, 3 MiB under these small limits.
+# On version 2 it is the throttle that holds a job of `run`, 3 MiB under these small limits.
 is_held_to() {
-  if [ $limit_file = memory.max ]; then
+  if is_v2; then
     [ "$(cat "$cgroup/memory.high")" = $((($1 - 3) * MIB)) ] && [ "$(cat "$cgroup/memory.current")" -le $(($1 * MIB)) ]
   else
     has_limit "$1"
   fi
 }
 is_listed() { spillway status 2>/dev/null | grep -q "$1"; }
+signal_agent() { kill "-$1" "$(cat "${SPILLWAY_AGENT%.sock}.pid")"; }
 signal_server() { kill "-$1" "$(cat /run/spillway-swap/serving)"; }
 
 send() {
@@ -78,7 +73,7 @@ holds_the_limit_and_the_total() {
 # to 256 KiB ahead for each processor, so there 58 is the most that fits.
 pages_nothing_of_one_that_fits() {
   start_run --memory 64M
-  if [ $limit_file = memory.max ]; then perform "grow 58"; else perform "grow 59"; fi
+  if is_v2; then perform "grow 58"; else perform "grow 59"; fi
   perform check write
   is_held_to 64 || fail "it has not all of its room"
   is_listed " fits" || fail "it is not said to fit"
@@ -99,7 +94,7 @@ waits_for_a_stalled_device() {
   ends_with 0
 }
 
-# Its reclaimers are then waiting for the device, and cannot die.
+# Its threads may then be waiting for the device, and cannot die.
 has_a_new_agent_while_the_device_stalls() {
   start_run --memory 32M
   perform "grow 40"
@@ -118,15 +113,13 @@ has_a_new_agent_while_the_device_stalls() {
 
 # With `compressed_tier = false`.
 keeps_out_of_zswap() {
+  spillway swap off
   echo Y >/sys/module/zswap/parameters/enabled
-  if [ $limit_file = memory.max ]; then
-    spillway run --memory 16M -- sh -c 'yes | head -c 33554432 >/dev/shm/compressible'
-    grep -q "^Zswapped: *0 " /proc/meminfo || fail "zswap has its pages"
-    rm /dev/shm/compressible
-  else
-    spillway run --memory 16M -- true 2>&1 | grep "zswap is on" || fail "it was not refused"
-  fi
-  echo N >/sys/module/zswap/parameters/enabled
+  spillway run --memory 16M -- sh -c 'yes | head -c 33554432 >/dev/shm/compressible'
+  grep -q "^Zswapped: *0 " /proc/meminfo || fail "zswap has its pages"
+  rm /dev/shm/compressible
+  spillway swap off
+  grep -q Y /sys/module/zswap/parameters/enabled || fail "the host has not got its zswap back"
 }
 
 outlives_the_hosts_swap() {
@@ -144,13 +137,20 @@ lets_go() {
   # shellcheck disable=SC2016
   start_puppet sh -c 'echo $$ >"$0/cgroup.procs" && exec "$@"' $cgroup
   perform "grow 48"
-  spillway attach --cgroup $cgroup --memory 24M 3>&- &
-  attach=$!
-  await "is_held_to 24"
-  perform "memfd 16" check
-  kill $attach
-  wait $attach
-  has_limit 96 || fail "it has not got its limit back"
+  if is_v2; then
+    spillway attach --cgroup $cgroup --memory 24M 3>&- &
+    await "[ \$(cat $cgroup/memory.current) -le $((24 * MIB)) ]"
+    perform "memfd 16" check
+  else
+    spillway attach --cgroup $cgroup 3>&- &
+    await "is_listed attached && echo 24M >$cgroup/$limit_file"
+    perform "memfd 16" check
+    echo 96M >$cgroup/$limit_file
+  fi
+  kill $!
+  wait $!
+  has_limit 96 || fail "its limit is $(cat $cgroup/$limit_file)"
+  ! is_v2 || grep -q max $cgroup/memory.high || fail "it keeps its resident size"
   grep -q "^Swap: *0 " /proc/"$job"/smaps_rollup || fail "it has pages in swap"
   perform check
   ends_with 0

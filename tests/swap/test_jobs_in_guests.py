@@ -1,4 +1,4 @@
-"""The adviser on both versions of cgroups, and with a swap server that stalls. See adviser.sh and waiting.sh."""
+"""Jobs of `run` and `attach` on both versions of cgroups, and with a swap server that stalls. See jobs.sh and waiting.sh."""
 
 import pytest
 
@@ -15,22 +15,20 @@ TROUBLES = "waits_for_a_stalled_device; has_a_new_agent_while_the_device_stalls;
 @pytest.mark.parametrize("kernel, transport", [
     ("6.12-generic", "ublk"),
     *(pytest.param(*pair, marks=pytest.mark.repeats) for pair in [("6.1-generic", "nbd"), ("7.x", "loop")])])
-def test_the_adviser(kernel, transport, checks):
-    assert run_checks("adviser.sh", checks, kernel, [transport], cluster=SWAP, processors=2) == 0
+def test_a_job(kernel, transport, checks):
+    assert run_checks("jobs.sh", checks, kernel, [transport], cluster=SWAP, processors=2) == 0
 
 
 def test_a_job_starts_though_swap_is_slow_to_be_turned_on():
-    assert run_checks("adviser.sh", "waits_for_swap_to_be_turned_on", "6.12", ["ublk"], cluster=SWAP, processors=2,
+    assert run_checks("jobs.sh", "waits_for_swap_to_be_turned_on", "6.12", ["ublk"], cluster=SWAP, processors=2,
                       programs=["/usr/bin/flock"]) == 0
 
 
 SMALL_SWAP = ["--set", 'engine = "swap"\nswap_size = "64M"\nswap_areas = 1']
 ON_EITHER_VERSION = ["makes_one_fallocate_larger_than_its_limit", "holds_the_limit_while_it_writes_a_tmpfs_file",
-                     "waits_in_a_pod", "shows_a_stalled_page_in"]
-ON_VERSION_1 = ["finishes_a_call_when_swap_is_full", "calls_wait_when_swap_is_full"]
-ON_VERSION_2 = ["reads_its_limit_and_follows_its_owner", "reads_its_limit_under_the_hook",
-                "waits_for_full_swap_without_an_agent", "gives_a_pod_its_limit_back",
-                "swap_off_raises_a_limit_that_has_just_changed"]
+                     "shows_a_stalled_page_in"]
+ON_VERSION_1 = ["finishes_a_call_when_swap_is_full"]
+ON_VERSION_2 = ["reads_its_limit", "waits_for_full_swap_without_an_agent"]
 LONG_STALL = "waits_for_a_stalled_device_without_an_agent"
 WITH_ZSWAP = ["echo Y >/sys/module/zswap/parameters/enabled", *ON_VERSION_2]
 
@@ -43,4 +41,14 @@ WITH_ZSWAP = ["echo Y >/sys/module/zswap/parameters/enabled", *ON_VERSION_2]
 def test_a_job_that_fits_its_total_waits(kernel, transport, own_checks):
     checks = [*own_checks, *ON_EITHER_VERSION, "ends_with_its_run_after_swap_off"]
     commands = (HERE / "waiting.sh").read_text() + "".join(f"say '{check}'; {check}\n" for check in checks)
-    assert run_checks("adviser.sh", commands, kernel, [transport], cluster=SMALL_SWAP, processors=2) == 0
+    assert run_checks("jobs.sh", commands, kernel, [transport], cluster=SMALL_SWAP, processors=2) == 0
+
+
+@pytest.mark.parametrize("kernel, check", [
+    ("6.12", "holds_the_limit_through_small_fallocates"),
+    *(pytest.param(*pair, marks=pytest.mark.long) for pair in [
+        ("6.12", "makes_four_large_fallocates_at_once"), ("6.12", "crowd_that_fits_its_two_limits_ends"),
+        ("6.12", "reader_of_an_ended_jobs_file_lives"), ("6.1", "reader_of_an_ended_jobs_file_lives")])])
+def test_a_job_keeps_its_limit_and_its_life(kernel, check):
+    commands = (HERE / "waiting.sh").read_text() + check
+    assert run_checks("jobs.sh", commands, kernel, ["nbd" if kernel == "6.1" else "ublk"], cluster=SWAP, processors=2) == 0

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import MIB, SPILLWAY, machine_swap, wait_until
+from harness import MIB, SPILLWAY, wait_until
 from harness.cgroup import V2, Cgroup
 from harness.checks import KnownFailure, known_failure_if
 from harness.container import Container
@@ -23,7 +23,6 @@ KILLED = 128 + signal.SIGKILL
 SHOWN_LIMIT = "/sys/fs/cgroup/" + ("memory.max" if V2 else "memory/memory.limit_in_bytes")
 SETTINGS = ("memory.oom_control", "memory.swappiness", "memory.memsw.limit_in_bytes", "memory.high",
             "memory.swap.max", "memory.swap.high", "memory.zswap.max")
-ENABLED = {"spillway.enable": "true"}
 
 
 @pytest.fixture
@@ -32,11 +31,6 @@ def run(cluster, cleanup):
         return cleanup.enter_context(Container(cluster[0], limit, command, options=options))
 
     return start
-
-
-@pytest.fixture
-def hooked(start_under_runc):
-    return lambda limit, annotations: start_under_runc(limit, {**ENABLED, **annotations})
 
 
 def limit_of(cgroup):
@@ -103,14 +97,14 @@ def test_locked_memory_past_the_limit_ends_in_a_kill_and_not_a_hang(run):
     assert outcome.status == KILLED and "cannot be paged" in outcome.log
 
 
-def test_a_container_that_fits_pages_nothing_and_costs_no_thread_or_process(cluster, hooked):
+def test_a_container_that_fits_pages_nothing_and_costs_no_thread_or_process(cluster, start_under_runc):
     def tasks():
         return len(os.listdir(f"/proc/{cluster[0].pid}/task")), children(cluster[0].pid)
 
-    hooked(LIMIT, {}).puppet().do("grow 1")  # The host's swap is now on.
+    start_under_runc(LIMIT).puppet().do("grow 1")  # The host's swap is now on.
     before = tasks()
     for _ in range(3):
-        container = hooked(LIMIT, {})
+        container = start_under_runc(LIMIT)
         puppet = container.puppet()
         for step in ("grow 56", "check", "write", "check"):
             puppet.do(step)
@@ -130,19 +124,6 @@ def test_a_container_that_fits_pages_nothing_while_it_scans_a_file(cluster, run,
     known_failure_if(cluster[0].status()["totals"]["pages_out"] != 0)
 
 
-def test_the_hook_lowers_the_limit_follows_updates_and_says_why_it_kills(hooked):
-    container = hooked(128 * MIB, {"spillway.memory": "64Mi"})
-    puppet = container.puppet()
-    puppet.do("grow 112", "check")
-    seen = container.control("exec", container.name, "busybox", "cat", SHOWN_LIMIT).stdout
-    assert (int(seen), limit_of(container.cgroup)) == (128 * MIB, LIMIT)
-    container.control("update", "--memory", TOTAL, container.name)
-    wait_until(lambda: limit_of(container.cgroup) == LIMIT, "the resident size is back")
-    puppet.do("grow 64", "check")
-    puppet.send("grow 32")
-    assert container.runtime.wait(5) == KILLED and "its total is 192.0 MiB" in container.log()
-
-
 def test_only_what_the_host_gives_may_be_asked_for(cluster, run):
     reconfigure(cluster[0], borrow_limit="1G", disk_limit="1G")
     for options, reason in [(("--protection", "3"), "survives fewer failures"),
@@ -155,34 +136,15 @@ def test_only_what_the_host_gives_may_be_asked_for(cluster, run):
     assert run(*allowed, command=("sh", "-c", "exit 7")).finish().status == 7
 
 
-def test_a_container_waits_when_its_own_limits_on_borrowing_and_disk_are_used_up(cluster, run):
+def test_a_job_is_killed_when_its_own_limits_on_borrowing_and_disk_are_used_up(run):
+    """At two copies, they hold 32 MiB of pages."""
     container = run("--borrow-limit", "32M", "--disk-limit", "16M")
     puppet = Puppet(container.process)
-    puppet.send("grow 160")
-    wait_until(lambda: any(each["waiting"] for each in cluster[0].status()["containers"]), "it waits")
-    # VmSwap alone would not do: it counts pages that are on their way out, and still resident.
-    held = swapped(puppet.pid) + int(status_of(puppet.pid)["RssAnon"]) * 1024
-    assert container.running and held == pytest.approx(LIMIT + 32 * MIB, abs=4 * MIB)
-
-
-@pytest.mark.skipif(V2, reason="cgroup v2 only slows a container down there")
-def test_its_system_calls_wait_there_too_and_it_can_still_be_ended(cluster, run):
-    """Bug 365."""
-    container = run("--borrow-limit", "1G", "--disk-limit", "0")
-    puppet = Puppet(container.process)
-    puppet.send("grow 570")  # Of the 576 MiB that it may have.
-    wait_until(lambda: swapped(puppet.pid) > 480 * MIB, "it has nearly used them up")
-    wait_until(lambda: any(each["waiting"] for each in cluster[0].status()["containers"]), "it waits")
-    puppet.send("load-by-parts 32")
-    time.sleep(1)
-    assert container.running
-    container.process.terminate()
-    assert container.finish().report["exit_status"] == 128 + signal.SIGTERM
-
-
-def test_those_limits_go_with_a_resident_size(hooked):
-    limits = {"spillway.borrow-limit": "32M", "spillway.disk-limit": "16M"}
-    hooked(TOTAL, {"spillway.memory": "64M", **limits}).puppet().do("grow 80")
+    puppet.do("grow 88", "check")
+    puppet.send("grow 32")
+    container.process.wait(5)
+    outcome = container.finish()
+    assert outcome.status == KILLED and outcome.report["killed_past_total"]
 
 
 @pytest.mark.parametrize("trouble", ["full", "paused"])
@@ -211,7 +173,7 @@ def test_a_job_runs_on_without_the_agent_and_the_next_agent_takes_it_on(cluster,
     cluster[0].resume()
     for _ in range(5):
         puppet.send("write")
-        time.sleep(0.03)  # The agent is now reclaiming.
+        time.sleep(0.03)  # The policy is now at work.
         cluster[0].kill()
         assert container.process.stdout.readline() == "ok\n" and limit_of(puppet.cgroup) == LIMIT
         puppet.do("check")
@@ -243,15 +205,6 @@ def test_a_later_run_removes_the_cgroup_of_one_that_was_killed_while_the_agent_w
     wait_until(lambda: not puppet.cgroup.path.exists(), "the cgroup has gone")
 
 
-def test_the_agent_gives_a_container_a_multiple_of_its_limit(cluster, start_under_runc):
-    reconfigure(cluster[0], total_multiple=3)
-    container = start_under_runc(LIMIT, ENABLED)
-    puppet = container.puppet()
-    puppet.do("grow 176", "check")
-    puppet.send("grow 32")
-    assert container.runtime.wait(20) == KILLED
-
-
 def test_attach_lets_go_once_the_container_fits(cluster, cleanup, start_process):
     cgroup = cleanup.enter_context(Cgroup.create(LIMIT))
     puppet, before = Puppet(start_process(cgroup.wrap([PUPPET]))), settings_of(cgroup)
@@ -270,26 +223,6 @@ def test_attach_lets_go_once_the_container_fits(cluster, cleanup, start_process)
     assert attach.wait(30) == 0
     assert (puppet.bytes_out(), settings_of(cgroup), limit_of(cgroup)) == (0, before, 4 * LIMIT)
     puppet.do("check")
-
-
-def test_discovery_opens_swap_to_a_container_and_to_the_cgroups_inside_it(cluster, cleanup, start_process):
-    root = cleanup.enter_context(Cgroup.create())
-    cgroup = cleanup.enter_context(Cgroup.create(LIMIT, root))
-    (cgroup.path / ("memory.swap.max" if V2 else "memory.swappiness")).write_text("0")
-    (cgroup.path / "inner").mkdir()
-    inner = Cgroup(cgroup.path / "inner")
-    cleanup.callback(inner.remove)
-    puppets = Puppet(start_process(cgroup.wrap([PUPPET]))), Puppet(start_process(inner.wrap([PUPPET])))
-    reconfigure(cluster[0], attach_under=str(root.path))
-    wait_until(lambda: cluster[0].status()["containers"], "it has been found")
-    for puppet in puppets:
-        puppet.do("grow 96", "check")
-
-
-def test_a_modelled_host_that_looks_for_containers_has_swap_before_it_finds_one(cluster, cleanup):
-    """Bug 369."""
-    reconfigure(cluster[0], attach_under=str(cleanup.enter_context(Cgroup.create()).path))
-    wait_until((machine_swap.FOLDER / "on").exists, "its swap is on")
 
 
 @pytest.mark.alone

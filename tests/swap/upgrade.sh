@@ -1,0 +1,41 @@
+# shellcheck shell=dash disable=SC2016,SC2154
+# Cgroups as commit 2642cefe left them, with its records from records/. It follows real_host.sh and jobs.sh.
+# The owners gave limits of 72 MiB, but 200 to `sized`, whose resident size is 72, and 80 to the pod.
+CONTAINERS="jobs/found sized pod/container"
+
+# leave_as_it_did CGROUP MEMORY_MAX MEMORY_SWAP_MAX
+leave_as_it_did() {
+  mkdir -p "$top/$1"
+  echo "$2" >"$top/$1/memory.max"
+  echo 72351744 >"$top/$1/memory.high"
+  echo "$3" >"$top/$1/memory.swap.max"
+  setfattr -n trusted.spillway -v "$(cat "/bin/${1#*/}.json")" "$top/$1"
+  start_checker "${1#*/}" hold anonymous 84 in_cgroup "$1" unlimited
+}
+
+is_limited_to() { [ "$(cat "$top/$1/memory.max")" = $(($2 * MIB)) ]; }
+
+mkdir "$top/jobs" "$top/pod"
+echo +memory | tee "$top/jobs/cgroup.subtree_control" >"$top/pod/cgroup.subtree_control"
+start_lone_host "attach_under = \"$top/jobs\""
+signal_agent TERM
+await "! spillway status >/dev/null"
+
+in_closed_cgroup stranger unlimited true
+setfattr -n trusted.spillway.closed -v max "$top/stranger"
+echo 176164864 >"$top/pod/memory.max"
+setfattr -n trusted.spillway.pod -v 0sAAAABQAAAAAAEIAKAAAAAAAAAAUAAAAA "$top/pod"
+leave_as_it_did jobs/found 603983872 746586112
+leave_as_it_did sized 209715200 303038464
+leave_as_it_did pod/container 167776256 255852544
+
+start_agent
+await "is_limited_to jobs/found 72 && is_limited_to pod/container 72 && is_limited_to pod 80"
+await "grep -q max $top/stranger/memory.swap.max"
+await "is_listed found && is_listed sized && is_listed a/b/container"
+is_limited_to sized 200 || fail "the limit above a resident size has changed"
+[ "$(cat "$top/sized/memory.high")" -le $((72 * MIB)) ] || fail "the resident size has gone"
+for name in $CONTAINERS; do
+  finish_checker "${name#*/}" 0
+done
+grep -q -x "oom_kill 0" /proc/vmstat || fail "the kernel has killed"
