@@ -31,5 +31,10 @@ A stall is excused only in proportion to how much slower than on a quiet machine
 **That is weaker** on a slow machine only. `test_a_hundred_kills`, among the long tests, still demands the 2 s.
 
 **Seen again, on NBD and quiet cores.** One wait took 2,138 ms. It began 0.5 s after one kill and spanned the next, 1.1 s later, so it was probably two takeovers added: the kernel resends a dead socket's requests only about once a second.
-Sixteen more runs of the scene had at most 1,781 ms: up to 1,155 with [the policy](policy.md), and the higher figures with it standing aside. The test is unchanged, and can fail so again.
+Sixteen more runs of the scene had at most 1,781 ms: up to 1,155 with [the policy](policy.md), and the higher figures with it standing aside.
 Its excuse is scaled by a fill that took 13 s and now takes 7, so it excuses less than it did.
+
+**That test was wrong, and is replaced.** It meant to keep one stall apart from the next by waiting until every checker had got further. On NBD that is no proof: a checker can get further, and only then
+meet a page whose request died with the socket, and which the kernel sends again [up to 1.15 s after the takeover](transports.md#what-each-precaution-is-for). A kill just before then costs that request a second period.
+The 2,138 ms fit that (0.6 s until the kill, 0.4 s of takeover, 1.1 s), but were not reproduced. The block layer adds its second to every timeout, so no setting shortens it.
+The scene now lets 1.2 s pass on NBD before each timed kill, with the same limit of 2 s for every wait. Two further kills come in a row, as all did before; a wait that spans the second of those may take 2 s on either side of it.

@@ -114,8 +114,12 @@ finish_churning() {
 }
 
 # expect_no_long_stall MILLISECONDS: as much may be put down to slow processors.
+# A wait that spans the uptime $second_kill counts as two, one on either side of it.
 expect_no_long_stall() {
-  for kind in $KINDS; do sed "s/$/, $kind/" "/tmp/$kind/output"; done | sort -n -r >/tmp/waits
+  for kind in $KINDS; do sed "s/$/, $kind/" "/tmp/$kind/output"; done | awk -v kill="${second_kill:-0}" '{
+    before = int((kill - $4) * 1000)
+    if (before > 0 && before < $1) $1 = before > $1 - before ? before : $1 - before
+    print }' | sort -n -r >/tmp/waits
   say "the longest waits for a page:"
   head -n 5 /tmp/waits
   read -r longest _ </tmp/waits
