@@ -5,7 +5,7 @@ POD=$top/pod
 
 # make_container LIMIT_MIB ALLOWANCE: as a runtime does, in a pod that has a limit too. Sets $cgroup.
 make_container() {
-  cgroup=$POD/container
+  cgroup=$POD/job
   mkdir -p "$cgroup"
   echo +memory >"$POD/cgroup.subtree_control"
   echo 400M >"$POD/memory.max"
@@ -18,7 +18,7 @@ start_container() {
   make_container "$@"
   mkdir "$cgroup/inner"
   echo +memory >"$cgroup/cgroup.subtree_control"
-  start_puppet in_cgroup pod/container/inner 300
+  start_puppet in_cgroup pod/job/inner 300
   await "has_margin $1"
 }
 
@@ -28,6 +28,17 @@ has_no_margin() { grep -q -x max "$cgroup/memory.high"; }
 is_paged() { [ "$(cat "$cgroup/memory.swap.current")" -gt $((4 * MIB)) ]; }
 expect_kills() { grep -q -x "oom_kill $1" "$cgroup/memory.events" || fail "$(cat "$cgroup/memory.events")"; }
 agent_is_gone() { ! spillway status >/dev/null 2>&1; }
+
+# At its limit, an emulated puppet would page all of its memory out and in for this.
+check_with_room_and_end() {
+  local limit
+  limit=$(cat "$cgroup/memory.max")
+  echo 200M >"$cgroup/memory.max"
+  perform check
+  ends_with 0
+  expect_kills 0
+  echo "$limit" >"$cgroup/memory.max"
+}
 
 # All but the container's own memory.high, which its owner has left unset.
 list_limits() {
@@ -45,10 +56,10 @@ limits_are_never_rewritten() {
   echo 8M >"$cgroup/inner/memory.min"
   list_limits >/tmp/limits
   start_lone_host
-  start_puppet in_cgroup pod/container/inner unlimited
-  await "has_margin 72 && is_listed container"
+  start_puppet in_cgroup pod/job/inner unlimited
+  await "has_margin 72 && is_listed job"
   expect_same_limits "now that it has been found"
-  perform "grow 84" check
+  perform "grow 80"
   is_paged || fail "no page has left"
   expect_same_limits "now that it is paged"
   spillway attach --cgroup "$cgroup" 3>&- 2>/tmp/attach &
@@ -56,9 +67,7 @@ limits_are_never_rewritten() {
   expect_same_limits "now that it is attached"
   ! spillway swap off || fail "the swap went off, though its pages do not fit"
   expect_same_limits "after a swap off that was refused"
-  perform check
-  ends_with 0
-  expect_kills 0
+  check_with_room_and_end
   spillway swap off
   await has_no_margin
   expect_same_limits "after swap off"
@@ -69,17 +78,18 @@ limits_are_never_rewritten() {
 an_owners_memory_high_stays() {
   make_container 144 144M
   echo 72M >"$cgroup/memory.high"
-  start_puppet in_cgroup pod/container unlimited
-  await "is_listed container"
-  perform "grow 84" check
+  start_puppet in_cgroup pod/job unlimited
+  await "is_listed job"
+  perform "grow 80"
   is_paged || fail "no page has left"
   echo 160M >"$cgroup/memory.max"
   signal_agent TERM
   await agent_is_gone
   start_agent 3>&-
-  await "is_listed container"
+  await "is_listed job"
   [ "$(cat "$cgroup/memory.high")" = $((72 * MIB)) ] || fail "its memory.high is $(cat "$cgroup/memory.high")"
-  ends_with 0
+  echo max >"$cgroup/memory.high"
+  check_with_room_and_end
   remove_container
 }
 
@@ -93,13 +103,11 @@ can_be_resized_either_way() {
   echo 160M >"$cgroup/memory.swap.max"
   echo 80M >"$cgroup/memory.max"
   await "has_margin 80"
-  perform check
   { has_limit 80 && is_paged; } || fail "the limit does not hold"
   spillway status --json | grep -q "\"allowance_bytes\": $((160 * MIB))" || fail "the status has another allowance"
   echo max >"$cgroup/memory.max"
   await has_no_margin
-  ends_with 0
-  expect_kills 0
+  check_with_room_and_end
   remove_container
 }
 
@@ -107,7 +115,7 @@ can_be_resized_either_way() {
 is_killed_by_the_kernel() {
   start_container 72 16M
   rm -f /tmp/ended
-  (in_cgroup pod/container/inner unlimited "$@" || echo $? >/tmp/ended) 3>&- &
+  (in_cgroup pod/job/inner unlimited "$@" || echo $? >/tmp/ended) 3>&- &
   await "[ -s /tmp/ended ]"
   grep -q -x 137 /tmp/ended || fail "$1 has ended with $(cat /tmp/ended)"
   expect_kills 1
@@ -131,15 +139,13 @@ outlives_the_agent() {
   perform "grow 76"
   signal_agent "$1"
   [ "$1" = STOP ] || await "agent_is_gone && has_no_margin"
-  perform "grow 8" check
+  perform "grow 8"
   is_paged || fail "no page has left"
   expect_same_limits "after SIG$1"
   if [ "$1" = STOP ]; then signal_agent CONT; else start_agent 3>&-; fi
-  await "has_margin 72 && is_listed container"
-  perform check
+  await "has_margin 72 && is_listed job"
   expect_same_limits "under the next agent"
-  ends_with 0
-  expect_kills 0
+  check_with_room_and_end
   remove_container
 }
 
@@ -160,7 +166,7 @@ what_has_not_opted_in_is_never_paged() {
   echo +memory >"$top/services.slice/cgroup.subtree_control"
   make_container 32 0
   start_lone_host "attach_under = \"$POD\""
-  for name in services.slice/service pod/container; do
+  for name in services.slice/service pod/job; do
     mkdir -p "$top/$name"
     start_checker small hold anonymous 1 in_cgroup $name 32
     sleep 1
@@ -187,9 +193,9 @@ attach_under_gives_an_allowance_once() {
   await agent_is_gone
   start_agent 3>&-
   await "has_margin 72 && is_listed found"
-  perform "grow 80" check
+  perform "grow 80"
   [ "$(cat "$cgroup/memory.swap.max")" = $((100 * MIB)) ] || fail "the owner's allowance has been replaced"
-  ends_with 0
+  check_with_room_and_end
 }
 
 # With a swap_size of 64M, which a neighbour uses up.
@@ -204,18 +210,17 @@ waits_while_swap_size_is_used_up() {
   sleep 10
   expect_kills 0
   rm /dev/shm/hog
-  perform check
-  ends_with 0
-  expect_kills 0
+  perform "grow 1"
+  check_with_room_and_end
 }
 
 # As ZGC does, it gives a file in memory its size, and then allocates all of it in one call.
 one_fallocate_may_pass_a_resident_size() {
   make_container 400 0
-  start_puppet in_cgroup pod/container unlimited
+  start_puppet in_cgroup pod/job unlimited
   spillway attach --cgroup "$cgroup" --memory 192M 3>&- &
-  await "is_listed container"
-  in_cgroup pod/container unlimited sh -c 'truncate -s 216M /dev/shm/heap && fallocate -l 216M /dev/shm/heap' ||
+  await "is_listed job"
+  in_cgroup pod/job unlimited sh -c 'truncate -s 216M /dev/shm/heap && fallocate -l 216M /dev/shm/heap' ||
     fail "the call has failed"
   await '[ "$(cat "$cgroup/memory.current")" -le $((192 * MIB)) ]'
   has_limit 400 || fail "its limit is $(cat "$cgroup/memory.max")"

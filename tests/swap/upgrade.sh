@@ -10,7 +10,7 @@ leave_as_it_did() {
   echo 72351744 >"$top/$1/memory.high"
   echo "$3" >"$top/$1/memory.swap.max"
   setfattr -n trusted.spillway -v "$(cat "/bin/${1#*/}.json")" "$top/$1"
-  start_checker "${1#*/}" hold anonymous 84 in_cgroup "$1" unlimited
+  start_checker "${1#*/}" hold anonymous 80 in_cgroup "$1" unlimited
 }
 
 is_limited_to() { [ "$(cat "$top/$1/memory.max")" = $(($2 * MIB)) ]; }
@@ -21,6 +21,7 @@ start_lone_host "attach_under = \"$top/jobs\""
 signal_agent TERM
 await "! spillway status >/dev/null"
 
+setfattr -n trusted.spillway.fence -v "$SPILLWAY_AGENT" "$top"
 in_closed_cgroup stranger unlimited true
 setfattr -n trusted.spillway.closed -v max "$top/stranger"
 echo 176164864 >"$top/pod/memory.max"
@@ -35,6 +36,12 @@ await "grep -q max $top/stranger/memory.swap.max"
 await "is_listed found && is_listed sized && is_listed a/b/container"
 is_limited_to sized 200 || fail "the limit above a resident size has changed"
 [ "$(cat "$top/sized/memory.high")" -le $((72 * MIB)) ] || fail "the resident size has gone"
+say "they get room, and check their pages"
+echo max >"$top/pod/memory.max"
+for name in $CONTAINERS; do
+  echo 200M >"$top/$name/memory.max"
+done
+spillway swap off
 for name in $CONTAINERS; do
   finish_checker "${name#*/}" 0
 done
