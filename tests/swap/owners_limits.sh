@@ -85,7 +85,7 @@ an_owners_memory_high_stays() {
   echo 160M >"$cgroup/memory.max"
   signal_agent TERM
   await agent_is_gone
-  start_agent 3>&-
+  start_agent
   await "is_listed job"
   [ "$(cat "$cgroup/memory.high")" = $((72 * MIB)) ] || fail "its memory.high is $(cat "$cgroup/memory.high")"
   echo max >"$cgroup/memory.high"
@@ -142,7 +142,7 @@ outlives_the_agent() {
   perform "grow 8"
   is_paged || fail "no page has left"
   expect_same_limits "after SIG$1"
-  if [ "$1" = STOP ]; then signal_agent CONT; else start_agent 3>&-; fi
+  if [ "$1" = STOP ]; then signal_agent CONT; else start_agent; fi
   await "has_margin 72 && is_listed job"
   expect_same_limits "under the next agent"
   check_with_room_and_end
@@ -191,7 +191,7 @@ attach_under_gives_an_allowance_once() {
   echo 100M >"$cgroup/memory.swap.max"
   signal_agent KILL
   await agent_is_gone
-  start_agent 3>&-
+  start_agent
   await "has_margin 72 && is_listed found"
   perform "grow 80"
   [ "$(cat "$cgroup/memory.swap.max")" = $((100 * MIB)) ] || fail "the owner's allowance has been replaced"
@@ -204,7 +204,7 @@ waits_while_swap_size_is_used_up() {
   in_cgroup neighbour unlimited dd if=/dev/zero of=/dev/shm/hog bs=1M count=72
   await 'echo 72M >$top/neighbour/memory.reclaim; grep -q -E "^SwapFree: *[0-9]{1,3} kB" /proc/meminfo'
   start_container 72 96M
-  spillway doctor | grep "^warn.*swap_size" || fail "the doctor does not say that the allowances are too large"
+  spillway doctor | grep "^warn.*allowances add up" || fail "the doctor does not say that the allowances are too large"
   send "grow 88"
   await 'is_listed "waiting for swap" || has_answered'
   sleep 10

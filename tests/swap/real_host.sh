@@ -3,7 +3,7 @@
 export SPILLWAY_AGENT=/var/tmp/host/agent.sock
 
 start_agent() {
-  in_closed_cgroup agent unlimited spillway agent --config /var/tmp/host/agent.toml 2>>/var/tmp/host/agent.log &
+  (exec 3>&- && in_closed_cgroup agent unlimited spillway agent --config /var/tmp/host/agent.toml) 2>>/var/tmp/host/agent.log &
   await "spillway status >/dev/null && [ -e /run/spillway-swap/on ] && [ -s /run/spillway-swap/standby.pid ]"
   echo -900 >/proc/"$(cat /var/tmp/host/agent.pid)"/oom_score_adj # As its unit does.
 }
