@@ -1,6 +1,6 @@
 # Bug 1020: a limit that is written while no page can leave gets the container killed
 
-Status: open. Found by: the fix of [bug 836](bug-836-lowering-the-limit-kills.md), whose remainder it is.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: open. Found by: the fix of [bug 836](bug-836-lowering-the-limit-kills.md), whose remainder it is.
 
 **How it shows.** On cgroup v2, the owner writes a limit under what is resident, and swap cannot take the difference. If the agent is away or late, and the container was not yet waiting, the kernel kills it.
 

@@ -1,6 +1,6 @@
 # Bug 1021: whoever reads a swapped file of a removed cgroup is charged for it
 
-Status: open. Found by: the fix of [bug 828](bug-828-reader-of-an-ended-jobs-file.md), whose remainder it is.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: open. Found by: the fix of [bug 828](bug-828-reader-of-an-ended-jobs-file.md), whose remainder it is.
 
 **How it shows.** As that bug, where a runtime or systemd removes the writer's cgroup. `run` removes its own too, if it has under 512 KiB in swap for each processor.
 

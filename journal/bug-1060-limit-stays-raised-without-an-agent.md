@@ -1,6 +1,6 @@
 # Bug 1060: after `swap off` with no agent, a cgroup never got its own limit back
 
-Status: fixed under `attach`. Found by: a check of promise W8.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: fixed under `attach`. Found by: a check of promise W8.
 
 **How it showed.** Stop the agent and turn swap off, as `systemctl stop` does. An attached cgroup of 16 MiB gets its total of 48 as its limit, so that its pages fit. It kept that after its job had ended.
 

@@ -1,6 +1,6 @@
 # Bug 1063: under the swap engine, a container that pins more than its limit waits for ever
 
-Status: open. Found by: [a reading of the promises](weakened-promises.md).
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: open. Found by: [a reading of the promises](weakened-promises.md).
 
 **How it shows.** `fio` registers 48 MiB of buffers under a limit of 32. After 120 s it is still "waiting for swap". Locked memory would get it killed, with the reason.
 

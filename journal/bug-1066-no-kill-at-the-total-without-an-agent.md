@@ -1,6 +1,6 @@
 # Bug 1066: under the swap engine, a container can pass its total while the agent is away
 
-Status: open. Found by: [a reading of the promises](weakened-promises.md).
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: open. Found by: [a reading of the promises](weakened-promises.md).
 
 **How it shows.** With the agent paused, a job with a total of 24 MiB grows to 49, against G7.
 

@@ -1,6 +1,6 @@
 # Bug 1100: a runaway in an inner cgroup got its whole container killed
 
-Status: fixed while an agent runs. Found by: an independent check of the fix of [bug 974](bug-974-inner-ban-on-swap.md), which caused it.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: fixed while an agent runs. Found by: an independent check of the fix of [bug 974](bug-974-inner-ban-on-swap.md), which caused it.
 
 **Cause.** That fix lifted every inner `memory.swap.max`. A worker with 8 MiB and 8 of swap then grew until the container reached its total.
 

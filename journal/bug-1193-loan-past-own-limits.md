@@ -1,6 +1,6 @@
 # Bug 1193: a job is lent more than it may page out, so its loan never comes back
 
-Status: partly fixed. Found by: an independent check of programs and containers.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: partly fixed. Found by: an independent check of programs and containers.
 
 **How it showed.** A job with `--borrow-limit 8M --disk-limit 8M` uses 69 MiB of a loan. `reclaim` fails, 47 MiB stay overdue for good, and the job is frozen.
 

@@ -1,6 +1,6 @@
 # Bug 1197: on cgroup v1, raising the limit of a busy job that uses a loan can take minutes
 
-Status: open. Found by: an independent check of programs and containers.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: open. Found by: an independent check of programs and containers.
 
 **How it shows.** A busy job with a limit of 32 MiB uses a loan. Its owner writes 40 MiB. In an emulated guest the write returned after 17 s to 6 minutes; on real processors, at 200 and 250 MiB, after 4 to 5 s.
 With the loan called first, it returns at once.

@@ -1,6 +1,6 @@
 # Bug 1198: on cgroup v1, an update that allows no swap fails for a paged container
 
-Status: open. Found by: an independent check of programs and containers.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: open. Found by: an independent check of programs and containers.
 
 **How it shows.** A container uses 48 MiB under a limit of 32. `runc update --memory 40M --memory-swap 40M` fails with `EBUSY`, though it raises the limit. On cgroup v2 it works.
 A failed update to 24 MiB leaves that lower limit in force.

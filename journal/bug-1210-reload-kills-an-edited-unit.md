@@ -1,6 +1,6 @@
 # Bug 1210: After a stop, a reload of systemd kills a unit whose limit is in a drop-in
 
-Status: partly fixed. Found by: an independent check of the operator's tools.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: partly fixed. Found by: an independent check of the operator's tools.
 
 **How it shows.** A paged service got its `MemoryMax=32M` from `systemctl edit` or `systemctl set-property`, and holds 64 MiB of a total of 256. Spillway is stopped, and the next
 `systemctl daemon-reload` has the kernel kill it. Removing the package does both. With the same limit in the unit's own file, it lives.

@@ -1,6 +1,6 @@
 # Bug 1214: For a user's unit, `swap off` tells the wrong systemd
 
-Status: partly fixed. Found by: an independent check of the operator's tools.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: partly fixed. Found by: an independent check of the operator's tools.
 
 **How it shows.** `job.service` of a user's systemd is paged, with a total of 64 MiB. The system has a `job.service` too, which is not paged and holds 100 MiB.
 `systemctl stop spillway` gives that one a limit of 64 MiB, and the kernel kills it. The user's systemd hears nothing, so its next reload kills the unit that was paged.

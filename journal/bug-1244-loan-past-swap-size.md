@@ -1,6 +1,6 @@
 # Bug 1244: a loan that is larger than the free swap cannot be called
 
-Status: partly fixed. Found by: an independent check of the fixes to the adviser.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: partly fixed. Found by: an independent check of the fixes to the adviser.
 
 **How it shows.** `swap_size` is 64 MiB, and a job uses a loan of 90. After `spillway reclaim`, 27 MiB stay out, and the job waits for swap. That breaks L2. With 1 GiB of swap the loan is back in 2 s.
 

@@ -1,6 +1,6 @@
 # Bug 1276: after `swap off`, the next container that `attach_under` finds is killed before swap is on
 
-Status: open. Found by: an independent check of the operator's tools, as what is left of [bug 369](bug-369-killed-before-swap-is-on.md).
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: open. Found by: an independent check of the operator's tools, as what is left of [bug 369](bug-369-killed-before-swap-is-on.md).
 
 **How it shows.** The operator runs `spillway swap off`, as a change of settings asks. The next container outgrows its limit within a second, and is killed.
 

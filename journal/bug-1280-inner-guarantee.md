@@ -1,6 +1,6 @@
 # Bug 1280: a container hangs for good if a cgroup in it has a `memory.min`
 
-Status: fixed while an agent runs. Found by: an independent check of programs and containers.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: fixed while an agent runs. Found by: an independent check of programs and containers.
 
 **How it shows.** On cgroup v2, a service inside a container has a `memory.min` of 96 MiB, as from systemd's `MemoryMin=`. It uses 48, under a total of 256 and a resident size of 32.
 The container is frozen and shows "waiting for swap", with nothing in swap and all of it free. Without that setting it runs. That breaks B7. On ac820ce it crept past its limit instead, with nothing in swap.

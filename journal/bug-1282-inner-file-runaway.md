@@ -1,6 +1,6 @@
 # Bug 1282: a runaway that writes a tmpfs file gets its neighbours killed too
 
-Status: partly fixed. Found by: an independent check of the fixes to the adviser. It is a gap in the fixes of [bug 1100](bug-1100-inner-runaway-killed-the-whole.md) and [bug 1241](bug-1241-wrong-victim-in-an-inner-cgroup.md).
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: partly fixed. Found by: an independent check of the fixes to the adviser. It is a gap in the fixes of [bug 1100](bug-1100-inner-runaway-killed-the-whole.md) and [bug 1241](bug-1241-wrong-victim-in-an-inner-cgroup.md).
 
 **How it shows.** An inner cgroup may hold 48 MiB, and may not swap. It has a server of 1 MiB, and a `dd bs=8M` that writes a tmpfs file.
 Unpaged, the kernel kills `dd` when the file has 39 MiB, and the server lives. Paged, the file reaches 56 to 60 MiB, and the adviser kills `dd` and then the server. That breaks B7.

@@ -1,6 +1,6 @@
 # Bug 1283: a large `fallocate` fails if the agent is kept to other processors
 
-Status: open. Found by: an independent check of the fixes to the adviser. It is a gap in the fix of [bug 370](bug-370-one-large-fallocate.md).
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: open. Found by: an independent check of the fixes to the adviser. It is a gap in the fix of [bug 370](bug-370-one-large-fallocate.md).
 
 **How it shows.** The agent's cgroup has a `cpuset.cpus` of 0, as from `AllowedCPUs=` on a host's services, and a job runs on processor 1.
 Its `fallocate` of 400 MiB in a tmpfs, under a limit of 256, fails with `ENOMEM` though the agent runs. Without the cpuset it succeeds. That breaks B7. ac820ce has it too.

@@ -1,6 +1,6 @@
 # Bug 1285: a frozen container never takes a `SIGTERM` that its init waits for
 
-Status: open. Found by: an independent check of the fixes to the adviser. It is a gap in the fix of [bug 1161](bug-1161-frozen-in-its-signal-handler.md).
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: open. Found by: an independent check of the fixes to the adviser. It is a gap in the fix of [bug 1161](bug-1161-frozen-in-its-signal-handler.md).
 
 **How it shows.** On cgroup v2, swap is full and a job is frozen for that. Its first process takes signals by `sigwait`, as the usual inits of containers do, and is sent `SIGTERM`.
 A minute later the signal is still pending, so an orderly stop must end in `SIGKILL`. With a handler the job ends. [The adviser's page](../docs/paging.md#limits) promises that it runs after that signal.

@@ -1,6 +1,6 @@
 # Bug 1286: a container with `memory.zswap.writeback = 0` waits for good
 
-Status: fixed for the container's own setting. Found by: an independent check of programs and containers.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: fixed for the container's own setting. Found by: an independent check of programs and containers.
 
 **How it shows.** On cgroup v2 and Linux 7.3, the host has zswap on, and a container has that setting, as from `MemoryZSwapWriteback=no`. It is taken on without a word.
 At its limit it shows "waiting for swap", and no page is ever written. Without the setting it runs. That breaks B7.

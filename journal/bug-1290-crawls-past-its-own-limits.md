@@ -1,6 +1,6 @@
 # Bug 1290: a job past its own two limits crawls, and is not said to wait
 
-Status: open. Found by: a failure of `test_no_immunity_outlives_its_guard`, which waits for such a job and so fails now and then.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: open. Found by: a failure of `test_no_immunity_outlives_its_guard`, which waits for such a job and so fails now and then.
 
 **How it shows.** On cgroup v2 a job may page out 12 MiB, and wants 48 more than its limit. It all but stops, and `spillway status` says "spilling". That held for 11 of 14 jobs after 10 s, and for one after 200.
 

@@ -1,6 +1,6 @@
 # Bug 1315: a container waits for good if a cgroup in it has `memory.zswap.writeback = 0`
 
-Status: open. Found by: an independent check of the fixes to the adviser. It is what is left of bug 1286.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: open. Found by: an independent check of the fixes to the adviser. It is what is left of bug 1286.
 
 **How it shows.** As in that bug, but the setting is on a cgroup inside the container. It shows "waiting for swap", and no page is ever written. That breaks B7.
 

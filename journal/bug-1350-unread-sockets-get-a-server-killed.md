@@ -1,6 +1,6 @@
 # Bug 1350: on cgroup v2, a server whose unread sockets fill its limit is killed
 
-Status: open. Found by: running the scene of [bug 315](bug-315-unread-sockets-fill-the-limit.md) under swap.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: open. Found by: running the scene of [bug 315](bug-315-unread-sockets-fill-the-limit.md) under swap.
 
 **How it shows.** Eight clients send 48 MiB to a server that has a limit of 32 MiB, has forced its receive buffers up, and reads only after 10 s.
 Under `spillway run` on Linux 7.3 it was killed for "memory that is locked, or is the kernel's own". Under a plain `memory.max` of 32 MiB, with no swap,

@@ -1,6 +1,6 @@
 # Bug 1400: under `attach_under` a program read eight times its limit
 
-Status: partly fixed. Found by: a case written after public bug reports.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: partly fixed. Found by: a case written after public bug reports.
 
 **How it showed.** On cgroup v2, a JVM in a service with `MemoryMax=200M` and `MaxRAMPercentage=75` took a heap of 1,202 MiB. Unpaged it takes 150.
 

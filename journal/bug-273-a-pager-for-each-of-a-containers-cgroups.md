@@ -1,6 +1,6 @@
 # Bug 273: under `attach_under`, each cgroup that a container had made for itself got a pager and a borrow limit
 
-Status: partly fixed. Found by: an independent tester, by reading.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: partly fixed. Found by: an independent tester, by reading.
 
 **Cause.** A container was a cgroup with a limit and processes of its own. One that manages its own cgroups can move all its processes into those before the agent has looked, as when the agent is down.
 It then looked like a pod: it got no pager itself, and each of its cgroups that had a limit got one.

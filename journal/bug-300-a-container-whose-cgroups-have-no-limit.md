@@ -1,6 +1,6 @@
 # Bug 300: under `attach_under`, a container with all its processes in limitless cgroups of its own got no pager
 
-Status: partly fixed. Found by: an independent tester, attacking the fix of bug 273. It is older than that fix.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: partly fixed. Found by: an independent tester, attacking the fix of bug 273. It is older than that fix.
 
 **How it showed.** The container moves its processes, as systemd does into `init.scope`, while the agent is down or late. It was killed at its limit, with no line in the log. The hook is not affected.
 

@@ -1,6 +1,6 @@
 # Bug 325: on cgroup v2, a process that kept forking stayed immune to the OOM killer
 
-Status: partly fixed. Found by: an independent tester, in a test of the fixes of bugs 33 and 256.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: partly fixed. Found by: an independent tester, in a test of the fixes of bugs 33 and 256.
 
 **How it showed.** An unprivileged process forked, and its parent exited, for as long as its `oom_score_adj` read -1000. In 2 of 6 runs a descendant still had that score four seconds after the last throttle.
 

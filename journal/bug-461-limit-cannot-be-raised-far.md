@@ -1,6 +1,6 @@
 # Bug 461: on cgroup v1, a limit cannot be raised far past the total
 
-Status: open. Found by: [a check of the limits](limits-checked.md#bugs).
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: open. Found by: [a check of the limits](limits-checked.md#bugs).
 
 **How it shows.** A write of 256M to the limit of a container whose total is 32 MiB fails with `EINVAL`.
 

@@ -1,6 +1,6 @@
 # Bug 463: on cgroup v1, signals wait while a container is frozen
 
-Status: partly fixed. Found by: [a check of the limits](limits-checked.md#bugs).
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: partly fixed. Found by: [a check of the limits](limits-checked.md#bugs).
 
 **How it shows.** A container that can page no more is frozen. While the agent is away, even `SIGKILL` does not end it.
 

@@ -1,6 +1,6 @@
 # Bug 828: whoever reads an ended job's file in `/dev/shm` can be killed
 
-Status: fixed for the jobs of `run`. Found by: an independent check of real programs.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: fixed for the jobs of `run`. Found by: an independent check of real programs.
 
 **How it shows.** A paged job leaves a file of 640 MiB. `md5sum` reads it under a total of 256, and is killed. So is a reader with a plain limit.
 

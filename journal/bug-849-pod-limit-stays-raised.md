@@ -1,6 +1,6 @@
 # Bug 849: a pod's limit stayed raised while the agent ran
 
-Status: partly fixed. Found by: an independent check of containers.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: partly fixed. Found by: an independent check of containers.
 
 **How it showed.** A pod of 64 MiB, whose containers had left files in a tmpfs, held 301. Emptied, it still had a limit of 512.
 

@@ -1,6 +1,6 @@
 # Bug 851: an owner's `memory.swap.max = 0` is lifted
 
-Status: fixed while an agent runs. Found by: an independent check of containers.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: fixed while an agent runs. Found by: an independent check of containers.
 
 **How it shows.** An owner writes that while swap is on. A container beneath the ban is paged, and `swap off` sets the file to `max`.
 

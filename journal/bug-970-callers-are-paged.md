@@ -1,6 +1,6 @@
 # Bug 970: On cgroup v2, `run` gets its caller's neighbours paged to other hosts
 
-Status: open. Found by: an independent check of the swap engine's connectors.
+Status: [ended with the adviser](bugs-of-the-adviser.md). Before that: open. Found by: an independent check of the swap engine's connectors.
 
 **How it showed.** Plain use. `spillway run` is called from a cgroup that has other processes (a login session, a CI runner, a service), and that cgroup then
 meets memory pressure, here from reading a file. In one run with three donors, all 40 MiB of a bystander went to them. The status lists no such container.

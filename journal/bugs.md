@@ -15,9 +15,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [198](bug-198-rolled-back-disk-keeps-the-dead.md) | partly fixed | A donor's disk that was rolled back brought back a dead volume's slabs, and its drain never ended |
 | [207](bug-207-late-repairs.md) | partly fixed | A repair can take over 30 s |
 | [272](bug-272-loan-on-crowded-cores.md) | open | A local loan is late on crowded cores |
-| [273](bug-273-a-pager-for-each-of-a-containers-cgroups.md) | partly fixed | Under `attach_under`, each cgroup that a container had made for itself got a pager and a borrow limit |
-| [300](bug-300-a-container-whose-cgroups-have-no-limit.md) | partly fixed | Under `attach_under`, a container with all its processes in limitless cgroups of its own got no pager |
-| [325](bug-325-a-late-child-stays-immune.md) | partly fixed | On cgroup v2, a process that kept forking stayed immune to the OOM killer |
 | [346](bug-346-full-device-refused-writes.md) | partly fixed | In a full pool, `spillway device` refused writes |
 | [360](bug-360-dead-pages-without-a-sweep.md) | partly fixed | On a kernel that cannot be swept, dead pages stay on donors |
 | [365](bug-365-calls-fail-when-swap-is-full.md) | partly fixed | On cgroup v1, system calls fail when swap is full |
@@ -27,70 +24,39 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [440](bug-440-bursting-threads-get-sigsegv.md) | open | On cgroup v1, threads that burst at a small limit can get `SIGSEGV` |
 | [444](bug-444-dead-pages-beside-a-busy-survivor.md) | open | On a busy host that cannot be swept, dead pages stayed over 30 s beside a small survivor |
 | [460](bug-460-renewal-passed-the-limit.md) | partly fixed | On cgroup v2, a renewal takes containers past their limits |
-| [461](bug-461-limit-cannot-be-raised-far.md) | open | On cgroup v1, a limit cannot be raised far past the total |
-| [463](bug-463-signals-wait-while-frozen.md) | partly fixed | On cgroup v1, a frozen container cannot be killed while the agent is away |
-| [828](bug-828-reader-of-an-ended-jobs-file.md) | partly fixed | Whoever reads an ended job's file in `/dev/shm` can be killed |
 | [838](bug-838-waiting-container-grows.md) | partly fixed | A waiting container grows far past its limit |
 | [839](bug-839-small-fallocates.md) | partly fixed | Small `fallocate`s voided the limit |
 | [840](bug-840-own-dead-pages-fill-the-pool.md) | partly fixed | A running job's dead pages fill the pool |
 | [842](bug-842-copies-blocked-the-way-back.md) | partly fixed | One donor's pause stopped a 4+2 volume's writes for good |
 | [843](bug-843-revival-beside-a-hung-disk.md) | partly fixed | A volume could not be revived while its local disk hung |
-| [849](bug-849-pod-limit-stays-raised.md) | partly fixed | A pod's limit stayed raised while the agent ran |
-| [851](bug-851-owners-ban-is-lifted.md) | partly fixed | An owner's `memory.swap.max = 0` is lifted |
 | [932](bug-932-slow-takeover.md) | open | On slow processors, a takeover stalls pages for over 2 s |
-| [970](bug-970-callers-are-paged.md) | open | On cgroup v2, `run` gets its caller's neighbours paged to other hosts |
 | [991](bug-991-modelled-swap-paged-bystanders.md) | partly fixed | A trial cluster paged programs that had not opted in |
 | [1012](bug-1012-last-slabs-stay-unused.md) | partly fixed | A coded volume's writes wait beside its donors' last slabs |
-| [1020](bug-1020-limit-written-while-no-page-can-leave.md) | open | A limit that is written while no page can leave gets the container killed |
-| [1021](bug-1021-file-of-a-removed-cgroup.md) | open | Whoever reads a swapped file of a removed cgroup is charged for it |
 | [1040](bug-1040-exec-reload-fails.md) | open | A service that has a job of `run` inside it cannot start further commands |
 | [1051](bug-1051-server-beside-a-hung-disk.md) | partly fixed | A swap server whose local disk hangs can be neither replaced nor stopped |
-| [1060](bug-1060-limit-stays-raised-without-an-agent.md) | partly fixed | After `swap off` with no agent, a cgroup never gets its own limit back |
-| [1063](bug-1063-pinned-memory-waits-for-ever.md) | open | Under the swap engine, a container that pins more than its limit waits for ever |
 | [1064](bug-1064-one-container-takes-all-swap.md) | open | One container can take all of the host's swap, and its neighbours wait |
 | [1065](bug-1065-loans-outlast-the-agent.md) | partly fixed | Under the swap engine, an agent that stops does not call its loans |
-| [1066](bug-1066-no-kill-at-the-total-without-an-agent.md) | open | Under the swap engine, a container can pass its total while the agent is away |
 | [1067](bug-1067-no-disk-and-a-paused-borrower.md) | open | A donor with no disk gets no memory back from a paused borrower |
 | [1080](bug-1080-shutdown-tries-swap-off-once.md) | partly fixed | A shutdown whose `swap off` is refused stalls for over seven minutes |
-| [1100](bug-1100-inner-runaway-killed-the-whole.md) | partly fixed | A runaway in a small inner cgroup got its whole container killed |
 | [1150](bug-1150-two-stripes-held-each-others-room.md) | partly fixed | Two degraded stripes held the room for each other's repair |
 | [1151](bug-1151-spare-slab-on-a-frozen-disk.md) | open | A revived volume's reads wait for a frozen disk |
 | [1186](bug-1186-kubernetes-check-stalls.md) | open | `make test-kubernetes` fails at its programs that burst and fork |
-| [1193](bug-1193-loan-past-own-limits.md) | partly fixed | A job is lent more than it may page out, so its loan never comes back |
-| [1197](bug-1197-limit-raised-under-a-busy-loan.md) | open | On cgroup v1, raising the limit of a busy job that uses a loan can take minutes |
-| [1198](bug-1198-update-without-swap.md) | open | On cgroup v1, an update that allows no swap fails for a paged container |
 | [1201](bug-1201-a-stranded-scan-stops-other-jobs.md) | partly fixed | One job's reads of unreachable pages stop every job's paging |
-| [1210](bug-1210-reload-kills-an-edited-unit.md) | partly fixed | After a stop, a reload of systemd kills a unit whose limit is in a drop-in |
-| [1214](bug-1214-stop-limits-a-namesake.md) | partly fixed | For a user's unit, `swap off` tells the wrong systemd |
-| [1244](bug-1244-loan-past-swap-size.md) | partly fixed | A loan that is larger than the free swap cannot be called |
 | [1247](bug-1247-one-read-into-huge-pages.md) | open | On cgroup v2, large reads into huge pages take a job far past its limit |
 | [1253](bug-1253-repair-stays-past-the-borrow-limit.md) | partly fixed | A repair onto larger slabs stays past the borrow limit |
 | [1261](bug-1261-holder-returns-with-another-slab-size.md) | partly fixed | A holder that returns with another slab size is not repaired |
-| [1276](bug-1276-killed-before-swap-is-on-again.md) | open | After `swap off`, the next container that `attach_under` finds is killed before swap is on |
-| [1280](bug-1280-inner-guarantee.md) | partly fixed | A container hangs for good if a cgroup in it has a `memory.min` |
-| [1282](bug-1282-inner-file-runaway.md) | partly fixed | A runaway that writes a tmpfs file gets its neighbours killed too |
-| [1283](bug-1283-fallocate-beside-a-cpuset.md) | open | A large `fallocate` fails if the agent is kept to other processors |
-| [1285](bug-1285-frozen-init.md) | open | A frozen container never takes a `SIGTERM` that its init waits for |
-| [1286](bug-1286-ban-on-writeback.md) | partly fixed | A container with `memory.zswap.writeback = 0` waits for good |
-| [1287](bug-1287-total-lowered-twice.md) | open | A total of exactly the resident size is ignored just after a start or a change |
-| [1290](bug-1290-crawls-past-its-own-limits.md) | open | A job past its own two limits crawls, and is not said to wait |
 | [1300](bug-1300-spreading-takes-the-room-for-page-outs.md) | open | Spreading takes the only room that page-outs could use |
-| [1313](bug-1313-guarantee-after-a-downgrade.md) | open | An inner `memory.min` is lost in a downgrade |
-| [1314](bug-1314-inner-cousins.md) | open | Services two levels beneath a shared limit get their whole container killed |
-| [1315](bug-1315-inner-ban-on-writeback.md) | open | A container waits for good if a cgroup in it has `memory.zswap.writeback = 0` |
 | [1331](bug-1331-a-stalling-donor-slows-reads.md) | open | On a busy host, a donor that stalls slows reads more than promised |
 | [1332](bug-1332-reads-leave-the-rack.md) | open | Under the swap engine, more reads can leave the rack than promised |
-| [1350](bug-1350-unread-sockets-get-a-server-killed.md) | open | On cgroup v2, a server whose unread sockets fill its limit is killed |
 | [1351](bug-1351-calls-fail-in-a-burst.md) | open | On cgroup v1, a call can fail while other threads burst at a small limit |
 | [1372](bug-1372-overloaded-disks-do-extra-work.md) | open | When all donors' disks are overloaded, each page is written five times |
 | [1373](bug-1373-fair-share-leaves-pages-degraded.md) | partly fixed | The fair share leaves a volume degraded, with no fault at all |
 | [1374](bug-1374-repair-strands-the-free-room.md) | open | A repair in place strands the free room on one donor |
-| [1400](bug-1400-a-program-reads-eight-times-its-limit.md) | partly fixed | Under `attach_under` a program read eight times its limit |
-| [1401](bug-1400-a-program-reads-eight-times-its-limit.md) | open | The kernel may kill a container that reaches its limit before the adviser has looked |
 | [1410](bug-1410-writes-take-every-tag.md) | open | On Linux 6.1, waiting writes can take every tag |
 | [1421](bug-1421-a-downgrade-leaves-pinned-folders.md) | open | After a downgrade, a volume's folder on local disk cannot be removed |
 | [1423](bug-1423-freed-parts-of-huge-pages.md) | open | A job that frees parts of joined regions is paged though it fits |
 | [1424](bug-1424-page-outs-still-take-room.md) | open | In a full pool, waiting page-outs still take room that degraded pages need |
+| [1470](bug-1470-no-kill-without-an-agent.md) | open | A container that can page no more crawls while the agent is paused or away |
 
 ## Limits
 
@@ -106,6 +72,48 @@ Only the kernel could end these, or they touch only modelled hosts. [The limits]
 | [1062](bug-1062-a-container-that-fits-is-paged.md) | open | A container that fits is paged while page cache fills its limit |
 | [1068](bug-1068-sigsegv-for-a-lost-page.md) | open | Under the swap engine, a lost page can give `SIGSEGV` in place of `SIGBUS` |
 | [1330](bug-1330-a-guest-stands-still.md) | closed | A Linux 7.3 guest stands still amid faults |
+
+## Ended with the adviser
+
+[How each ended](bugs-of-the-adviser.md).
+
+| | | what first showed |
+|---|---|---|
+| [273](bug-273-a-pager-for-each-of-a-containers-cgroups.md) | ended | Under `attach_under`, each cgroup that a container had made for itself got a pager and a borrow limit |
+| [300](bug-300-a-container-whose-cgroups-have-no-limit.md) | ended | Under `attach_under`, a container with all its processes in limitless cgroups of its own got no pager |
+| [325](bug-325-a-late-child-stays-immune.md) | fixed | On cgroup v2, a process that kept forking stayed immune to the OOM killer |
+| [461](bug-461-limit-cannot-be-raised-far.md) | the kernel's | On cgroup v1, a limit cannot be raised far past the total |
+| [463](bug-463-signals-wait-while-frozen.md) | fixed | On cgroup v1, a frozen container cannot be killed while the agent is away |
+| [828](bug-828-reader-of-an-ended-jobs-file.md) | the kernel's | Whoever reads an ended job's file in `/dev/shm` can be killed |
+| [849](bug-849-pod-limit-stays-raised.md) | fixed | A pod's limit stayed raised while the agent ran |
+| [851](bug-851-owners-ban-is-lifted.md) | fixed | An owner's `memory.swap.max = 0` is lifted |
+| [970](bug-970-callers-are-paged.md) | fixed | On cgroup v2, `run` gets its caller's neighbours paged to other hosts |
+| [1020](bug-1020-limit-written-while-no-page-can-leave.md) | the kernel's | A limit that is written while no page can leave gets the container killed |
+| [1021](bug-1021-file-of-a-removed-cgroup.md) | the kernel's | Whoever reads a swapped file of a removed cgroup is charged for it |
+| [1060](bug-1060-limit-stays-raised-without-an-agent.md) | fixed | After `swap off` with no agent, a cgroup never gets its own limit back |
+| [1063](bug-1063-pinned-memory-waits-for-ever.md) | fixed | Under the swap engine, a container that pins more than its limit waits for ever |
+| [1066](bug-1066-no-kill-at-the-total-without-an-agent.md) | fixed | Under the swap engine, a container can pass its total while the agent is away |
+| [1100](bug-1100-inner-runaway-killed-the-whole.md) | fixed | A runaway in a small inner cgroup got its whole container killed |
+| [1193](bug-1193-loan-past-own-limits.md) | fixed | A job is lent more than it may page out, so its loan never comes back |
+| [1197](bug-1197-limit-raised-under-a-busy-loan.md) | ended | On cgroup v1, raising the limit of a busy job that uses a loan can take minutes |
+| [1198](bug-1198-update-without-swap.md) | the kernel's | On cgroup v1, an update that allows no swap fails for a paged container |
+| [1210](bug-1210-reload-kills-an-edited-unit.md) | fixed | After a stop, a reload of systemd kills a unit whose limit is in a drop-in |
+| [1214](bug-1214-stop-limits-a-namesake.md) | fixed | For a user's unit, `swap off` tells the wrong systemd |
+| [1244](bug-1244-loan-past-swap-size.md) | fixed | A loan that is larger than the free swap cannot be called |
+| [1276](bug-1276-killed-before-swap-is-on-again.md) | the kernel's | After `swap off`, the next container that `attach_under` finds is killed before swap is on |
+| [1280](bug-1280-inner-guarantee.md) | fixed | A container hangs for good if a cgroup in it has a `memory.min` |
+| [1282](bug-1282-inner-file-runaway.md) | fixed | A runaway that writes a tmpfs file gets its neighbours killed too |
+| [1283](bug-1283-fallocate-beside-a-cpuset.md) | fixed | A large `fallocate` fails if the agent is kept to other processors |
+| [1285](bug-1285-frozen-init.md) | fixed | A frozen container never takes a `SIGTERM` that its init waits for |
+| [1286](bug-1286-ban-on-writeback.md) | fixed | A container with `memory.zswap.writeback = 0` waits for good |
+| [1287](bug-1287-total-lowered-twice.md) | ended | A total of exactly the resident size is ignored just after a start or a change |
+| [1290](bug-1290-crawls-past-its-own-limits.md) | fixed | A job past its own two limits crawls, and is not said to wait |
+| [1313](bug-1313-guarantee-after-a-downgrade.md) | fixed | An inner `memory.min` is lost in a downgrade |
+| [1314](bug-1314-inner-cousins.md) | fixed | Services two levels beneath a shared limit get their whole container killed |
+| [1315](bug-1315-inner-ban-on-writeback.md) | fixed | A container waits for good if a cgroup in it has `memory.zswap.writeback = 0` |
+| [1350](bug-1350-unread-sockets-get-a-server-killed.md) | fixed | On cgroup v2, a server whose unread sockets fill its limit is killed |
+| [1400](bug-1400-a-program-reads-eight-times-its-limit.md) | fixed | Under `attach_under` a program read eight times its limit |
+| [1401](bug-1400-a-program-reads-eight-times-its-limit.md) | the kernel's | The kernel may kill a container that reaches its limit before the adviser has looked |
 
 ## Ended by removal
 

@@ -33,11 +33,10 @@ expect_admission() {
   spillway swap off
 }
 
-swap_comes_with_the_first_container() {
+swap_comes_with_the_agent() {
   restart_with ''
-  spillway doctor | grep 'it is off' || fail "a host that only lends has swap"
+  await "[ -e /run/spillway-swap/on ]"
   start_checker job hold tmpfs 32 spillway run --memory 16M --report /tmp/report --
-  has_our_swap || fail "the job has no swap"
   finish_checker job 0
   grep -q '"engine": *"swap"' /tmp/report || fail "the job had another engine"
   spillway swap off

@@ -104,8 +104,8 @@ the_doctor_checks_the_swap() {
   echo 1000000 1000000 1000000 >/proc/sys/net/ipv4/tcp_mem
   echo 0 >"/proc/$server/oom_score_adj"
   echo 900M >"$top/agent/$limit_file"
-  for finding in "warn.*own swap is closed" "warn.*unread sockets" "FAIL.*can hang.*oom_score_adj" \
-    "warn.*server's cgroup"; do
+  is_v2 || doctor_says "warn.*own swap is closed"
+  for finding in "warn.*unread sockets" "FAIL.*can hang.*oom_score_adj" "warn.*server's cgroup"; do
     doctor_says "$finding"
   done
   kill -STOP "$server"

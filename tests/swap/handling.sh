@@ -18,7 +18,7 @@ swap_off_in_a_full_pool() {
   spillway swap off || fail "swap off has failed"
   finish_checker holder 0
   finish_checker waiter 0
-  grep -q '"peak_remote_bytes": null' /tmp/report || fail "the report has a peak that it cannot know"
+  grep -q '"peak_remote_bytes": [1-9]' /tmp/report || fail "the report has lost its peak"
 }
 
 # Bug 372.

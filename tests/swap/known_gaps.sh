@@ -120,3 +120,16 @@ loan_is_called_when_the_agent_stops() {
   perform check
   end_at_once
 }
+
+is_killed_past_its_allowance_beside_a_paused_agent() {
+  spillway run --memory 16M -- true
+  mkdir "$top/job"
+  echo 16M >"$top/job/memory.swap.max"
+  start_puppet in_cgroup job 1024
+  await "! grep -q max $top/job/memory.high"
+  signal_agent STOP
+  send "grow 1100"
+  await "grep -q '^high [1-9]' $top/job/memory.events"
+  within 15 has_ended || bug_shows "it crawls"
+  ends_with 137
+}

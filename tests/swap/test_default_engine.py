@@ -17,7 +17,7 @@ def play(*scenes):
 
 
 def test_the_default_is_swap_and_harms_no_host_that_only_lends():
-    assert play("swap_comes_with_the_first_container", "a_host_without_privileges_lends",
+    assert play("swap_comes_with_the_agent", "a_host_without_privileges_lends",
                 "a_hosts_own_swap_is_not_taken_unasked") == 0
 
 

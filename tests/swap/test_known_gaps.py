@@ -29,6 +29,7 @@ def fixed(number, kernel, check, settings=""):
     fixed(1065, "6.12", "loan_is_called_when_the_agent_stops TERM", LOANS),
     bug(1065, "6.12", "loan_is_called_when_the_agent_stops KILL", LOANS),
     bug(838, "6.12", "waiting_job_keeps_to_its_limit", 'swap_size = "64M"'),
+    bug(1470, "6.12", "is_killed_past_its_allowance_beside_a_paused_agent"),
     bug(367, "6.12", "attach_leaves_no_file_in_swap"),
     bug(370, "6.12", "holds_the_limit_through_one_large_fallocate"),
     bug(839, "6.12", "large_fallocates_keep_the_limit"),
