@@ -11,6 +11,21 @@ end_at_once() {
   reboot -n -f
 }
 
+# All of its growth is in one read(). Without rseq, or it could get SIGSEGV first (bug 440).
+finishes_a_call_when_swap_is_full() {
+  hog_swap
+  truncate -s 48M /var/tmp/sparse
+  GLIBC_TUNABLES=glibc.pthread.rseq=0 spillway run --memory 16M -- dd if=/var/tmp/sparse of=/dev/null bs=48M count=1 2>/tmp/dd &
+  job=$!
+  await waits_or_has_ended
+  sleep 3
+  rm /dev/shm/hog
+  await has_ended
+  ! grep -E "^0\+1 records in|Bad address|Cannot allocate memory" /tmp/dd || bug_shows "the call has failed"
+  ends_with 0
+  grep -q "^1+0 records in" /tmp/dd || fail "$(cat /tmp/dd)"
+}
+
 waiting_job_keeps_to_its_limit() {
   hog_swap
   start_run --memory 16M --total 96M

@@ -22,7 +22,7 @@ start_container() {
   await "has_margin $1"
 }
 
-remove_container() { await "rmdir $cgroup/*/ $cgroup || rmdir $cgroup"; }
+remove_container() { await "rmdir $cgroup/inner; rmdir $cgroup"; }
 has_margin() { [ "$(cat "$cgroup/memory.high")" = $(($1 * MIB * 15 / 16)) ]; }
 has_no_margin() { grep -q -x max "$cgroup/memory.high"; }
 is_paged() { [ "$(cat "$cgroup/memory.swap.current")" -gt $((4 * MIB)) ]; }

@@ -27,7 +27,6 @@ def test_a_job_starts_though_swap_is_slow_to_be_turned_on():
 SMALL_SWAP = ["--set", 'engine = "swap"\nswap_size = "64M"\nswap_areas = 1']
 ON_EITHER_VERSION = ["makes_one_fallocate_larger_than_its_limit", "holds_the_limit_while_it_writes_a_tmpfs_file",
                      "shows_a_stalled_page_in"]
-ON_VERSION_1 = ["finishes_a_call_when_swap_is_full"]
 ON_VERSION_2 = ["reads_its_limit", "waits_for_full_swap_without_an_agent"]
 LONG_STALL = "waits_for_a_stalled_device_without_an_agent"
 WITH_ZSWAP = ["echo Y >/sys/module/zswap/parameters/enabled", *ON_VERSION_2]
@@ -35,7 +34,7 @@ WITH_ZSWAP = ["echo Y >/sys/module/zswap/parameters/enabled", *ON_VERSION_2]
 
 @pytest.mark.parametrize("kernel, transport, own_checks", [
     pytest.param("6.12-generic", "ublk", WITH_ZSWAP, id="v2"),
-    pytest.param("6.1", "nbd", ON_VERSION_1, id="v1"),
+    pytest.param("6.1", "nbd", [], id="v1"),
     pytest.param("7.x", "loop", [*WITH_ZSWAP, LONG_STALL], id="7.x", marks=pytest.mark.long),
     pytest.param("6.1", "nbd", [LONG_STALL], id="6.1", marks=pytest.mark.long)])
 def test_a_job_that_fits_its_total_waits(kernel, transport, own_checks):

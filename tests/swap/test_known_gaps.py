@@ -28,6 +28,7 @@ def fixed(number, kernel, check, settings=""):
     fixed(1063, "6.12", "pinning_more_than_the_limit_ends_in_a_kill"),
     fixed(1065, "6.12", "loan_is_called_when_the_agent_stops TERM", LOANS),
     bug(1065, "6.12", "loan_is_called_when_the_agent_stops KILL", LOANS),
+    bug(365, "6.1", "finishes_a_call_when_swap_is_full", 'swap_size = "64M"\nswap_areas = 1'),
     bug(838, "6.12", "waiting_job_keeps_to_its_limit", 'swap_size = "64M"'),
     bug(1470, "6.12", "is_killed_past_its_allowance_beside_a_paused_agent"),
     bug(367, "6.12", "attach_leaves_no_file_in_swap"),

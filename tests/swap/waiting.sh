@@ -94,19 +94,6 @@ reads_its_limit() {
   [ "$(spillway run --memory 16M -- cat /sys/fs/cgroup/memory.max)" = $((16 * MIB)) ] || fail "it reads another limit"
 }
 
-# Bug 365. All of its growth is in one read().
-finishes_a_call_when_swap_is_full() {
-  hog_swap
-  truncate -s 48M /var/tmp/sparse
-  spillway run --memory 16M -- dd if=/var/tmp/sparse of=/dev/null bs=48M count=1 2>/tmp/dd &
-  job=$!
-  await waits_or_has_ended
-  sleep 3
-  rm /dev/shm/hog
-  ends_with 0
-  grep -q "^1+0 records in" /tmp/dd || fail "$(cat /tmp/dd)"
-}
-
 # Bug 368.
 shows_a_stalled_page_in() {
   start_run --memory 64M
