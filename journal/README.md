@@ -48,6 +48,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [adviser](adviser.md) | How the swap engine holds a limit and a total, with no OOM kill and no limit left lowered. |
 | [gate](gate.md) | Whether `memory.max` may be left to its owner: not by itself. No job was killed with MGLRU off, `memory.high` 1/16 lower, a reader of `memory.stat`, and a `swap_size` that covers all allowances. |
 | [owners-limits](owners-limits.md) | What replaced the adviser: the kernel enforces and kills, and Spillway keeps only a margin. The entries on the adviser name files of commit 5f660645. |
+| [bugs-of-the-adviser](bugs-of-the-adviser.md) | Which of the open bugs that fixed, which became the kernel's ordinary behaviour, and which got worse. |
 | [no-page-can-leave](no-page-can-leave.md) | Why `memory.max` stands at the total, and why cgroup v1 freezes a container when swap is full. |
 | [reclaim-ahead](reclaim-ahead.md) | How much the adviser keeps free, with how many threads, and what that has and has not gained. |
 | [policy](policy.md) | Choosing what leaves from page tables, what each change gave, and the levers not yet tried. |

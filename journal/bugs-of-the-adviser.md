@@ -1,6 +1,6 @@
 # What became of the adviser's bugs
 
-[Leaving limits to their owners](owners-limits.md) took the known issues from 76 rows to 36. The aim was under 25, and is missed: most of the rest are in volumes, donors and renewals, which that change does not touch.
+[Leaving limits to their owners](owners-limits.md) took the known issues from 76 rows to 37. The aim was under 25, and is missed: most of the rest are in volumes, donors and renewals, which that change does not touch.
 This page accounts for every row that went.
 
 ## Fixed
@@ -53,3 +53,4 @@ Each of these shares what a user sees and how to avoid it, which accounts for ei
 | 991 | `cluster up` closed the other cgroups on cgroup v2. It no longer does. |
 | 460 | On cgroup v2, nothing holds a job of `run` to its size during a renewal. |
 | [1470](bug-1470-no-kill-without-an-agent.md) | New, in place of the hangs above. |
+| [1471](bug-1471-a-stalled-call-is-not-shown.md) | New. The adviser saw such a stall in the kernel's stack. |

@@ -57,6 +57,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1423](bug-1423-freed-parts-of-huge-pages.md) | open | A job that frees parts of joined regions is paged though it fits |
 | [1424](bug-1424-page-outs-still-take-room.md) | open | In a full pool, waiting page-outs still take room that degraded pages need |
 | [1470](bug-1470-no-kill-without-an-agent.md) | open | A container that can page no more crawls while the agent is paused or away |
+| [1471](bug-1471-a-stalled-call-is-not-shown.md) | open | A page-in that stalls inside a system call is not shown |
 
 ## Limits
 
