@@ -79,8 +79,8 @@ swap_stays_off_beside_a_found_container() {
   spillway swap off
   sleep 3
   [ -z "$(areas)" ] || fail "the swap is on again"
-  (exec 3>&- && in_cgroup jobs/later 16 sleep 1000) &
-  await 'is_listed later && is_listed first && [ -n "$(areas)" ]'
+  spillway run --memory 16M -- true
+  await 'is_listed first && [ -n "$(areas)" ]'
   perform check
   ends_with 0
   stop_host
