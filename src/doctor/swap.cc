@@ -146,6 +146,11 @@ Findings check_who_is_paged(const swap::Settings& settings) {
     return {warning("`spillway swap off` has not finished", "run it again")};
   }
   if (!host_has_cgroup_v2()) {
+    if (settings.closes_version1_cgroups() && swap::count_areas() > settings.areas) {
+      return {
+          warning("the host's own swap is closed too, to all but the containers that are opted in",
+                  "if others need swap, set page_whole_host; their pages then go to donors too")};
+    }
     return {settings.closes_version1_cgroups()
                 ? good("it is open only to the containers that are opted in")
                 : warning("any cgroup that reaches its limit is paged, opted in or not",

@@ -30,6 +30,24 @@ uint64_t just_under(uint64_t resident) {
   return round_down(minus_or_zero(resident, std::clamp(resident / 64, least, 8 * kMiB)), kPageSize);
 }
 
+uint64_t stop_of_job(int cgroup_version, const Label& job) {
+  if (job.total != 0) {
+    return round_up(job.total + job.total / 8 + 64 * kMiB, kPageSize);
+  }
+  return cgroup_version == 1 ? Cgroup::kUnlimited : job.resident + std::max(job.resident, kGiB);
+}
+
+// Cgroup v1 refuses it while the job's limit is higher.
+void restore_stop_of_job(const Cgroup& cgroup, const Label& job) {
+  const bool is_version1 = cgroup.version() == 1;
+  const Path file = cgroup.folder() / (is_version1 ? kMemoryAndSwapLimit : kMemoryMax);
+  const uint64_t stop = stop_of_job(cgroup.version(), job);
+  if (stop < Cgroup::kUnlimited && read_limit(file) == Cgroup::kUnlimited &&
+      cgroup.usage() < margin_under(stop)) {
+    (void)write_limit(file, stop);
+  }
+}
+
 Status note_margin(const Path& cgroup, uint64_t next) {
   return write_attribute(cgroup, kMarginAttribute,
                          fmt::format("{} {}", read_setting(cgroup / kMemoryHigh), next));
@@ -85,6 +103,26 @@ void lift_all_holds(const Path& agent_socket) {
       if (label->is_job() && !Cgroup::is_claimed(path)) {
         cgroup->signal_all(SIGKILL);
       }
+    }
+  }
+}
+
+void restore_all_holds(const Path& agent_socket) {
+  for (const Path& path : find_labelled(agent_socket)) {
+    const Result<Cgroup> cgroup = Cgroup::open(path);
+    const std::optional<Label> label = read_label(path);
+    if (!cgroup || !label || cgroup->is_empty()) {
+      continue;
+    }
+    if (cgroup->version() == 1) {
+      (void)write_file(path / kOomControl, "1");
+      (void)(label->is_job() ? cgroup->set_limit(label->resident) : Status());
+    } else if (label->resident != 0) {
+      (void)write_limit(path / kMemoryHigh,
+                        label->is_job() ? just_under(label->resident) : label->resident);
+    }
+    if (label->is_job()) {
+      restore_stop_of_job(*cgroup, *label);
     }
   }
 }

@@ -10,12 +10,6 @@ namespace {
 
 using Writes = std::vector<std::pair<const char*, std::string>>;  // In their order.
 
-// `run` kills its job at the total. The kernel stops it this much later, should `run` be paused.
-uint64_t backstop_of(const Label& job) {
-  return job.total == 0 ? Cgroup::kUnlimited
-                        : round_up(job.total + job.total / 8 + 64 * kMiB, kPageSize);
-}
-
 Writes writes_on_version1(uint64_t memory_and_swap) {
   return {{kMemoryAndSwapLimit, format_limit(memory_and_swap)},
           {kSwappiness, kSwappinessWhileItFits},
@@ -25,14 +19,13 @@ Writes writes_on_version1(uint64_t memory_and_swap) {
 // A cgroup that has used half of its allowance gives up the slots of the pages that come back, and
 // has to write them again. So a job gets twice what it can use.
 Writes writes_for_job(int cgroup_version, const Label& job) {
-  const uint64_t backstop = backstop_of(job);
+  const uint64_t stop = stop_of_job(cgroup_version, job);
   if (cgroup_version == 1) {
-    return writes_on_version1(backstop);
+    return writes_on_version1(stop);
   }
-  const uint64_t limit = job.total != 0 ? backstop : job.resident + std::max(job.resident, kGiB);
   return {{kMemoryHigh, format_limit(just_under(job.resident))},
-          {kMemoryMax, format_limit(limit)},
-          {kSwapMax, format_limit(2 * backstop)}};
+          {kMemoryMax, format_limit(stop)},
+          {kSwapMax, format_limit(job.total != 0 ? 2 * stop : Cgroup::kUnlimited)}};
 }
 
 Writes writes_for_container(const Cgroup& cgroup, std::optional<uint64_t> allowance) {

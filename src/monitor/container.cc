@@ -23,6 +23,7 @@ constexpr Duration kOwnerCheckInterval = 500ms;
 constexpr Duration kStuckForGood = 500ms;
 // `run` kills its own job sooner, unless it is paused.
 constexpr Duration kJobStuckForGood = 15s;
+constexpr Duration kTimeForAKill = 1s;
 // Whether pages can leave is not known for sure until a hold is back.
 constexpr Duration kHoldTriedAgainAfter = 10s;
 
@@ -74,9 +75,10 @@ bool Container::look(const HostState& host) {
   keep_holds(host);
   update_loan(host);
   update_figures(host);
-  const Duration rest = is_busy_               ? kBusyLookInterval
-                        : label_.resident != 0 ? kAlertLookInterval
-                                               : kIdleLookInterval;
+  const bool is_near_limit = usage_.needed > pressure_.limit / 2 || charges_.has_oom_waiters;
+  const Duration calm = label_.resident != 0 ? kAlertLookInterval : kIdleLookInterval;
+  const Duration rest =
+      is_busy_ && (is_near_limit || label_.resident != 0) ? kBusyLookInterval : calm;
   // On a common beat, so that containers share one wake-up.
   next_look_ = host.now - host.now.time_since_epoch() % rest + rest;
   return true;
@@ -106,6 +108,10 @@ bool Container::check_on_owner() {
   if (cgroup_.version() == 1) {
     limits::update_nested_cgroups(cgroup_, label_);
   }
+  if (label_.is_job() && process_ != 0 && !is_lifted_ && !writer_.is_busy() &&
+      (high_ < Cgroup::kUnlimited || limit_ < Cgroup::kUnlimited) && options_.has_swap()) {
+    limits::restore_stop_of_job(cgroup_, label_);
+  }
   return !label_.is_job() || Cgroup::is_claimed(cgroup_.folder()) || end_orphaned_job();
 }
 
@@ -130,8 +136,10 @@ void Container::judge_being_stuck(const HostState& host) {
     stuck_at_ = host.now;
     spdlog::warn("no more of {} can go to swap, so the kernel may kill it at its limit of {}",
                  label_.name, format_size(limit_));
-  } else if (stuck_at_) {
-    const uint64_t hold = label_.resident != 0 ? label_.resident : limits::margin_under(limit_);
+  } else if (stuck_at_ && host.now - *stuck_at_ >= kTimeForAKill) {
+    const uint64_t hold = label_.resident != 0 && cgroup_.version() == 2
+                              ? label_.resident
+                              : limits::margin_under(limit_);
     const uint64_t room_in_swap = minus_or_zero(allowance_, charges_.swap);
     const uint64_t may_leave =
         std::min(usage_.evictable,

@@ -14,6 +14,7 @@ namespace spillway::monitor {
 namespace {
 
 constexpr Duration kHostStateInterval = 250ms;
+constexpr Duration kNewsMayWait = 20ms;
 
 }  // namespace
 
@@ -85,10 +86,12 @@ void Monitor::work() {
   }
 }
 
+// A container that is paging causes events all the time, so a short sleep is not cut for those.
 void Monitor::sleep_until(Instant time) {
-  std::array waits = {pollfd{posted_.get(), POLLIN},
-                      pollfd{finder_ ? finder_->events().get() : -1, POLLIN}};
   const Duration rest = std::max(time - monotonic_now(), Duration{});
+  std::array waits = {
+      pollfd{posted_.get(), POLLIN},
+      pollfd{finder_ && rest > kNewsMayWait ? finder_->events().get() : -1, POLLIN}};
   const timespec timeout{rest / 1s, (rest % 1s) / 1ns};
   ::ppoll(waits.data(), waits.size(), &timeout, nullptr);
 }
@@ -149,9 +152,7 @@ Monitor::Containers::iterator Monitor::drop(Containers::iterator container) {
 void Monitor::read_host_state() {
   host_read_at_ = monotonic_now();
   host_.has_swap = options_.containers.has_swap();
-  if (!host_.has_swap) {
-    finder_.reset();
-  } else if (!finder_ && is_version2_) {
+  if (host_.has_swap && !finder_ && is_version2_) {
     finder_.emplace(options_.finder);
   }
   migration_.go_on(host_.has_swap);
@@ -163,10 +164,10 @@ void Monitor::read_host_state() {
 
 // Takes up the containers that have been given an allowance, and drops those that have lost it.
 void Monitor::follow_allowances() {
-  if (finder_ && !finder_->is_due(monotonic_now())) {
+  if (!finder_ || !finder_->is_due(monotonic_now())) {
     return;
   }
-  std::set<Path> found = finder_ ? finder_->search() : std::set<Path>();
+  std::set<Path> found = finder_->search();
   for (auto each = containers_.begin(); each != containers_.end();) {
     const Container& container = *each->second;
     const bool stays = container.is_labelled() ||

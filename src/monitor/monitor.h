@@ -74,7 +74,7 @@ class Monitor {
   const bool is_version2_ = host_has_cgroup_v2();
   HostState host_;
   Instant host_read_at_{};
-  std::optional<Finder> finder_;  // On cgroup v2, while the host has swap.
+  std::optional<Finder> finder_;  // On cgroup v2, once the host has had swap.
   MarginDropper margin_dropper_;
   Migration migration_;
   policy::ReadAhead read_ahead_;

@@ -48,6 +48,10 @@ Status turn_areas_off(const Settings& settings, const Devices& devices, Stranded
   limits::lift_all_holds(settings.agent_socket);
   Status home = bring_pages_home(devices, stranded);
   if (!home && is_served() && swap_on_all(devices)) {
+    // Until the areas are marked as on, this cannot be held up by a write that lacks room.
+    if (!connect_local(settings.agent_socket, 0s)) {
+      limits::restore_all_holds(settings.agent_socket);
+    }
     (void)turn_areas_on(settings);
   }
   return home;
