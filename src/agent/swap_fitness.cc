@@ -2,6 +2,7 @@
 
 #include "agent/bystanders.h"
 #include "agent/kubelet.h"
+#include "container/cgroups/cgroup_files.h"
 #include "os/swap_safety.h"
 #include "swap/folder.h"
 #include "swap/kernel_swap.h"
@@ -29,7 +30,7 @@ Status SwapFitness::check_quickly() const {
 
 Status SwapFitness::check_hosts_own_swap() const {
   if (config_.names_engine || config_.swap.page_whole_host ||
-      (config_.swap.modelled && !config_.swap.closes_version1_cgroups())) {
+      (config_.swap.modelled && !host_has_cgroup_v2() && !config_.swap.closes_version1_cgroups())) {
     return {};
   }
   const uint32_t ours = swap::folder::read_settings().value_or(swap::Settings{.areas = 0}).areas;
