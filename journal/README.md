@@ -128,6 +128,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [local-loans](local-loans.md) | Showing a program its total, lending to a host's own containers, and having that back in 2 s. |
 | [containers](containers.md) | Who starts a container's pager. |
 | [kubernetes](kubernetes.md) | Annotations, the DaemonSet, and what the kubelet counts. |
+| [ways-in](ways-in.md) | Why pods opt in through NRI, and everything else by a slice; stopping, and the upgrade. |
 | [membership](membership.md) | Following Serf. |
 | [maintenance](maintenance.md) | Drains, rotation of the secret, and counters. |
 | [security](security.md) | What a review found, quotas, and fuzzing. |

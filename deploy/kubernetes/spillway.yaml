@@ -83,7 +83,7 @@ spec:
   updateStrategy:
     type: RollingUpdate
     rollingUpdate:
-      # A node that restarts its agent first moves what it has lent to the others.
+      # Reads of what a node has lent go to other copies while its agent restarts.
       maxUnavailable: 1
   template:
     metadata:

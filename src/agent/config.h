@@ -36,7 +36,7 @@ struct AgentConfig {
   // Gives containers an allowance that name none. The gain was not measured. Off because it opts in
   // every container beneath it; turn it on for a slice of jobs. See journal/owners-limits.md.
   AttachScope attach_scope;
-  uint32_t total_multiple = 8;  // Zero for no total.
+  uint32_t total_multiple = 3;  // Zero for no total.
 };
 
 // Reads the file, and the secrets that it names. An error gives the line and the setting.

@@ -93,8 +93,12 @@ Result<bool> kubelet_fails_with_swap(const KubeletFlags& flags) {
 
 }  // namespace
 
+bool is_kubernetes_node() {
+  return ::access(kKubeletFolder, F_OK) == 0;
+}
+
 Status check_kubelet_allows_swap() {
-  if (::access(kKubeletFolder, F_OK) != 0) {
+  if (!is_kubernetes_node()) {
     return {};
   }
   const std::vector<pid_t> processes = all_processes();

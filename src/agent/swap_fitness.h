@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/config.h"
+#include "agent/kubelet.h"
 
 namespace spillway {
 
@@ -16,7 +17,8 @@ class SwapFitness {
 
   // Then it goes on trying to turn swap on. Any other host may be meant only to lend.
   bool is_meant_to_page() const {
-    return !config_.attach_scope.empty() || (config_.names_engine && !config_.swap.modelled);
+    return !config_.attach_scope.empty() ||
+           (!config_.swap.modelled && (config_.names_engine || is_kubernetes_node()));
   }
 
   // Errors give remedies.

@@ -4,7 +4,6 @@
 #include "cli/commands.h"
 #include "cli/paging.h"
 #include "engine/attaching.h"
-#include "oci/bundle.h"
 
 namespace spillway {
 namespace {
@@ -13,7 +12,6 @@ namespace {
 constexpr std::string_view kAttachedAnnouncement = "attached";
 
 struct AttachArguments : engine::AttachOptions {
-  Path bundle;
   bool announce = false;
 };
 
@@ -28,11 +26,8 @@ void announce(AttachArguments& options, std::string_view outcome) {
 Result<int> attach(AttachArguments& options) {
   TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(options.cgroup));
   TRY(engine::limit_of(cgroup));
-  TRY_ASSIGN(const oci::Bundle bundle,
-             options.bundle.empty() ? oci::Bundle() : oci::read_bundle(options.bundle));
   std::string& name = options.borrower.name;
-  options.pod = oci::read_pod_container(bundle.annotations);
-  name = engine::container_name(name, options.pod, options.cgroup);
+  name = engine::container_name(name, {}, options.cgroup);
   // Several may share a log, so each signs its lines.
   spdlog::set_default_logger(spdlog::default_logger()->clone(fmt::format("spillway[{}]", name)));
   TRY(engine::attach(options, [&] { announce(options, kAttachedAnnouncement); }));
@@ -47,7 +42,6 @@ void add_attach_command(Command program) {
       "attach",
       "Page a running container at its cgroup's limit, until SIGTERM brings its pages back");
   command.path("--cgroup", options->cgroup, "The container's memory cgroup", Presence::kRequired);
-  command.path("--bundle", options->bundle, "A Kubernetes container's OCI bundle, for its names");
   command.size("--memory", options->sizes.resident,
                "The most to keep resident, under the cgroup's limit (cgroup v2 only)");
   command.size("--total", options->sizes.total,
@@ -56,6 +50,7 @@ void add_attach_command(Command program) {
                  "The same, as a multiple of the cgroup's limit");
   add_paging_options(command, options->borrower, "the cgroup's");
   command.refuse({"--first-process"}, kPagerWasRemoved);
+  command.refuse({"--bundle"}, "pods are named by `spillway nri`; use --name for any other");
   command.flag("--announce", options->announce,
                "Print \"attached\" once the container is watched, or else the reason");
   command.on_run([options] {

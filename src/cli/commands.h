@@ -13,7 +13,6 @@ void add_agent_command(Command program);
 void add_cluster_command(Command program);
 void add_run_command(Command program);
 void add_attach_command(Command program);
-void add_hook_command(Command program);
 void add_nri_command(Command program);
 void add_device_command(Command program);
 void add_swap_command(Command program);

@@ -10,7 +10,6 @@ int main(int argc, char** argv) {
     add_cluster_command(program);
     add_run_command(program);
     add_attach_command(program);
-    add_hook_command(program);
     add_nri_command(program);
     add_device_command(program);
     add_swap_command(program);

@@ -28,7 +28,12 @@ Result<AgentConfig> read_settings(const Path& file) {
 }
 
 nri::NodeSettings node_settings_in(const AgentConfig& config) {
-  return {.total_multiple = config.total_multiple, .protection = config.terms.protection};
+  using enum AttachScope::Pods;
+  const AttachScope::Pods pods = config.attach_scope.pods;
+  return {.total_multiple = config.total_multiple,
+          .protection = config.terms.protection,
+          .pages_guaranteed = pods == kGuaranteed || pods == kAll,
+          .pages_burstable = pods == kBurstable || pods == kAll};
 }
 
 // The kubelet waits for this service, so that no pod is created before the plugin is connected.

@@ -109,7 +109,6 @@ Status attach(const AttachOptions& options, const std::function<void()>& attache
   TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(options.cgroup));
   TRY_ASSIGN(const Fd claim, cgroup.claim());
   AttachRequest request = request_for(cgroup, options.borrower, Supervisor::kAttach);
-  request.pod = options.pod;
   request.resident = options.sizes.resident;
   request.total = options.sizes.total;
   request.total_multiple = options.sizes.total_multiple;

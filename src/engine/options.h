@@ -20,7 +20,6 @@ struct RunOptions {
 struct AttachOptions {
   BorrowerOptions borrower;
   Path cgroup;
-  PodContainer pod;
   Sizes sizes;
 };
 

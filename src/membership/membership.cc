@@ -5,7 +5,7 @@
 namespace spillway {
 namespace {
 
-constexpr Duration kFirstLookUpPatience = 2s;  // Less than the hook waits for an agent.
+constexpr Duration kFirstLookUpPatience = 2s;
 // A reload may have to wait this long for a follower.
 constexpr Duration kSavePatience = 100ms;
 

@@ -43,7 +43,7 @@ uint64_t swap_quota_for(const AttachRequest& request, const Terms& terms) {
                   Cgroup::kUnlimited);
 }
 
-// The hook and NRI may ask for a smaller total than the agent would give, but not for a larger.
+// NRI may ask for a smaller total than the agent would give, but not for a larger.
 Status check_terms(const AttachRequest& request, const Cgroup& cgroup, uint64_t limit,
                    uint32_t total_multiple) {
   const bool is_supervised = request.supervisor != Supervisor::kNone;

@@ -20,8 +20,8 @@ void AgentNotifier::tell(const StartedContainer& container) {
   const std::lock_guard lock(mutex_);
   untold_[cgroup->id()] = {.cgroup = *path,
                            .cgroup_id = cgroup->id(),
-                           .resident = container.resident,
-                           .name = container.names.full_name()};
+                           .pod = container.names,
+                           .resident = container.resident};
   has_news_.notify_one();
 }
 

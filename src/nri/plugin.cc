@@ -62,11 +62,9 @@ void add_update(const wire::Container& container, const Grant& grant, wire::Upda
 
 Status cover(std::string_view file, const std::string& contents, const Path& folder,
              wire::Creation::Adjustment& adjustment) {
-  const Path source = folder / contents;
-  if (::access(source.c_str(), F_OK) != 0) {
-    TRY(make_directories(folder));
-    TRY(replace_file(source, contents + "\n"));
-  }
+  const Path source = folder / file;
+  TRY(make_directories(folder));
+  TRY(write_file(source, contents + "\n"));
   wire::Creation::Mount& mount = *adjustment.add_mounts();
   mount.set_destination(Path("/sys/fs/cgroup") / file);
   mount.set_type("bind");
@@ -97,7 +95,8 @@ Result<std::string> create(const Node& node, const wire::ContainerEvent& event) 
   if (const std::optional<Grant> grant = grant_for(applicant, settings)) {
     wire::Creation::Adjustment& adjustment = *creation.mutable_adjustment();
     record(*grant, *adjustment.mutable_on_linux()->mutable_resources());
-    TRY(show_total(event.container(), *grant, node.shown_limits, adjustment));
+    TRY(show_total(event.container(), *grant, node.shown_limits / event.container().id(),
+                   adjustment));
   }
   return creation.SerializeAsString();
 }
@@ -116,9 +115,13 @@ std::string resize(const Node& node, const wire::ContainerEvent& event) {
 }
 
 void report_start(const Node& node, const wire::Pod& pod, const wire::Container& container) {
+  if (container.pid() == 0) {
+    return;
+  }
+  std::error_code absent;  // Its mounts keep the files.
+  std::filesystem::remove_all(node.shown_limits / container.id(), absent);
   const std::optional<Grant> grant = grant_for(applicant_of(pod, container), node.settings());
-  if (container.pid() != 0 &&
-      (grant ? grant->allowance != 0 : recorded_allowance(container) != "0")) {
+  if (grant ? grant->allowance != 0 : recorded_allowance(container) != "0") {
     node.on_start({.process = static_cast<pid_t>(container.pid()),
                    .names = names_of(pod, container),
                    .resident = grant ? grant->resident : 0});

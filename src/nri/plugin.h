@@ -20,7 +20,7 @@ struct Node {
   std::function<NodeSettings()> settings;
   std::function<bool()> has_swap;
   std::function<void(const StartedContainer&)> on_start;
-  Path shown_limits;  // A folder for the files that containers read as their limits.
+  Path shown_limits;  // For the files that a container reads as its limits, until it starts.
 };
 
 // Turns pods' annotations into swap allowances in the runtime's own record of each container, when

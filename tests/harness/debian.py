@@ -1,4 +1,4 @@
-"""Whole Debian 12 systems, with systemd, for guests under qemu."""
+"""Whole Debian systems, with systemd, for guests under qemu."""
 
 import hashlib
 import os
@@ -8,10 +8,11 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from .kernels import Kernel
+from .kernels import ARCHIVE, Kernel
 from .program import ROOT
 from .vm import make_initrd, boot
 
+RELEASE = "2642cefe"  # The commit that users upgrade from.
 GUEST_PACKAGES = ["apparmor", "dbus", "kmod", "procps", "systemd-sysv", "udev"]
 UNIT = """\
 [Unit]
@@ -28,18 +29,29 @@ def run(*command, **options):
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, **options).stdout
 
 
-def fetch_debian(packages):
+def fetch_debian(packages, suite="bookworm"):
     """A tar archive of a root file system with these packages. It is kept."""
     names = ",".join(packages)
-    archive = ROOT / f"build/vm/debian-{hashlib.sha256(names.encode()).hexdigest()[:8]}.tar"
+    archive = ROOT / f"build/vm/{suite}-{hashlib.sha256(names.encode()).hexdigest()[:8]}.tar"
     if not archive.exists():
         archive.parent.mkdir(exist_ok=True)
         sources = [path for pattern in ("sources.list", "sources.list.d/debian.sources")
-                   for path in Path("/etc/apt").glob(pattern)]
+                   for path in Path("/etc/apt").glob(pattern)] if suite == "bookworm" else [ARCHIVE.format(suite)]
         partial = archive.with_name(f"partial-{os.getpid()}.tar")
-        run("mmdebstrap", "--variant=apt", f"--include={names}", "bookworm", partial, *sources)
+        run("mmdebstrap", "--variant=apt", f"--include={names}", suite, partial, *sources)
         partial.rename(archive)
     return archive
+
+
+def build_release():
+    """Returns the source tree of RELEASE and its package. Both are kept."""
+    tree = ROOT / "build/vm" / RELEASE
+    if not any(tree.glob("build/deb/spillway_*.deb")):
+        tree.mkdir(parents=True, exist_ok=True)
+        subprocess.run(["tar", "--extract", "--directory", tree], check=True,
+                       input=subprocess.check_output(["git", "archive", RELEASE], cwd=ROOT))
+        run(tree / "scripts/build-package")
+    return tree, next(tree.glob("build/deb/spillway_*.deb"))
 
 
 def make_upgrade(deb, target):
@@ -52,7 +64,7 @@ def make_upgrade(deb, target):
         run("dpkg-deb", "--build", tree, target)
 
 
-def run_in_debian(packages, furnish, command, seconds, memory, kernel="6.12", kernel_options=""):
+def run_in_debian(packages, furnish, command, seconds, memory, kernel="6.12", kernel_options="", suite="bookworm"):
     """Boots a system with these packages, and returns the exit status of the shell command.
 
     `furnish` is first called with the path of its root file system.
@@ -60,7 +72,7 @@ def run_in_debian(packages, furnish, command, seconds, memory, kernel="6.12", ke
     with tempfile.TemporaryDirectory(prefix="spillway-vm-", dir="/var/tmp") as folder:
         root, disk = Path(folder, "root"), Path(folder, "disk")
         root.mkdir()
-        run("tar", "--extract", "--file", fetch_debian(GUEST_PACKAGES + packages), "--directory", root)
+        run("tar", "--extract", "--file", fetch_debian(GUEST_PACKAGES + packages, suite), "--directory", root)
         chosen = Kernel(kernel)
         shutil.copytree(chosen.folder / "lib/modules", root / "lib/modules", symlinks=True, dirs_exist_ok=True)
         (root / "init").symlink_to("sbin/init")

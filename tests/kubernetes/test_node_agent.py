@@ -40,7 +40,7 @@ def test_a_change_that_is_undone_while_the_node_drains_is_undone_there(agent, mo
     image = tmp_path / "image"
     (image / "1").mkdir(parents=True)
     (image / "1/spillway.service").touch()
-    (image / "1/spillway-ramfs.service").write_text("ramfs")
+    (image / "1/spillway-nri.service").write_text("plugin")
     monkeypatch.setattr(agent, "HOME", image)
     monkeypatch.setattr(agent.host, "run", lambda *words: "")
     monkeypatch.setattr(agent.cluster, "peers", list)
@@ -59,5 +59,5 @@ def test_a_change_that_is_undone_while_the_node_drains_is_undone_there(agent, mo
         install("lend = 2\n", delete_the_pod)
     install("lend = 1\n")
     assert tomllib.loads(agent.host.read(agent.CONFIG))["lend"] == 1
-    assert agent.host.read("/etc/systemd/system/spillway-ramfs.service") == "ramfs"
+    assert agent.host.read("/etc/systemd/system/spillway-nri.service") == "plugin"
     install("lend = 1\n", delete_the_pod)  # There is nothing left to restart for.

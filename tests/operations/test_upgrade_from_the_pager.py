@@ -3,14 +3,13 @@
 import json
 import os
 import socket
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import MIB
 from harness.cluster import Cluster
-from harness.program import SPILLWAY, spillway
+from harness.program import spillway
 
 REMOVED = "the userfaultfd pager has been removed"
 
@@ -68,16 +67,6 @@ def test_a_removed_option_is_refused_and_not_in_the_help(host, tmp_path, command
     assert (refusal.returncode, refusal.stdout) == (2, "")
     assert f"{name}: {REMOVED}" in refusal.stderr
     assert name not in spillway(command, "--help").stdout
-
-
-@pytest.mark.parametrize("key, value", [("spillway.pager-cpus", "0.5"), ("spillway.trust-io-uring", "true")])
-def test_a_removed_annotation_keeps_its_container_from_starting(host, tmp_path, key, value):
-    annotations = {"spillway.enable": "true", key: value}
-    (tmp_path / "config.json").write_text(json.dumps({"annotations": annotations}))
-    state = {"id": "job", "pid": os.getpid(), "bundle": str(tmp_path), "annotations": annotations}
-    refusal = subprocess.run([SPILLWAY, "hook", "--agent", host.socket], input=json.dumps(state),
-                             capture_output=True, text=True, timeout=60)
-    assert refusal.returncode == 1 and f"{key}: {REMOVED}" in refusal.stderr
 
 
 def test_a_pager_that_still_runs_is_served_but_lent_no_memory_of_its_host(start_cluster, cleanup):

@@ -1,4 +1,4 @@
-"""The process that stands between systemd and the agent. package/test_killed_service has its reason."""
+"""The process that stands between systemd and the agent. package/killed_service.sh has its reason."""
 
 import fcntl
 import os

@@ -6,18 +6,19 @@ import sys
 from pathlib import Path
 
 from harness import ROOT
-from harness.debian import make_upgrade, run, run_in_debian
+from harness.debian import build_release, make_upgrade, run, run_in_debian
 from harness.oci import make_root
 
 from . import __doc__ as summary
 
-PACKAGES = ["crun", "docker.io", "jq", "libnbd-bin", "podman"]
+PACKAGES = ["crun", "docker.io", "iproute2", "jq", "libnbd-bin", "podman", "slurm-client", "slurmctld", "slurmd"]
 GUEST = Path(__file__).with_name("guest.sh")
 
 
 def furnish(root, deb):
     shutil.copy(GUEST, root / "root")
     shutil.copy(deb, root / "root/spillway.deb")
+    shutil.copy(build_release()[1], root / "root/released.deb")
     make_upgrade(deb, root / "root/upgrade.deb")
     make_root(root / "root/image")
 
@@ -30,7 +31,7 @@ def main():
     subprocess.run(["lintian", "--allow-root", "--fail-on", "error,warning", deb], check=True)
     depends = re.findall(r"(?:^|, )([^ ,\n]+)", run("dpkg-deb", "--field", deb, "Depends"))
     return run_in_debian(PACKAGES + depends, lambda root: furnish(root, deb),
-                         " ".join(["bash /root/guest.sh", *options.checks]), seconds=1800, memory="4G",
+                         " ".join(["bash /root/guest.sh", *options.checks]), seconds=3600, memory="4G",
                          kernel="7.x")
 
 

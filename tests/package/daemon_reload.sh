@@ -4,7 +4,7 @@
 # sizes_hold_after COMMAND...
 sizes_hold_after() {
   start_host
-  start systemd-run --quiet --scope spillway run --memory 64M --total 100M -- puppet
+  start systemd-run --quiet --scope --slice spillway.slice spillway run --memory 64M --total 100M -- puppet
   tell grow 72
   (($(ask out) > 0)) || fail "nothing is paged"
   "$@"
@@ -19,7 +19,7 @@ sizes_hold_after() {
 # A scope as a login session is: `run` shares it with a shell.
 callers_limits_hold_beside_other_processes() {
   start_host
-  start systemd-run --quiet --scope --unit session --property MemoryMax=500M --property MemorySwapMax=400M \
+  start systemd-run --quiet --scope --slice spillway.slice --unit session --property MemoryMax=500M --property MemorySwapMax=400M \
     --property CPUQuota=150% --property TasksMax=99 --property IPAddressDeny=any \
     sh -c 'spillway run --memory 64M --total 100M -- puppet; true'
   tell grow 72
@@ -39,7 +39,7 @@ callers_limits_hold_beside_other_processes() {
 
 service_can_be_reloaded() {
   start_host
-  start systemd-run --quiet --pipe --unit job --property ExecReload=/bin/true spillway run --memory 64M -- puppet
+  start systemd-run --quiet --pipe --unit job --slice spillway.slice --property ExecReload=/bin/true spillway run --memory 64M -- puppet
   if ! systemctl reload job; then
     [[ $(systemctl show --property ExecReload job) == *status=219* ]] || fail "the reload failed in another way"
     bug_shows "systemd cannot start a command in the unit's cgroup"
@@ -49,9 +49,9 @@ service_can_be_reloaded() {
 
 job_counts_towards_its_callers_unit() {
   start_host
-  start systemd-run --quiet --scope --unit session sh -c 'spillway run --memory 128M -- puppet; true'
+  start systemd-run --quiet --scope --slice spillway.slice --unit session sh -c 'spillway run --memory 128M -- puppet; true'
   tell grow 100
   local charged
-  charged=$(cat /sys/fs/cgroup/system.slice/session.scope/memory.current)
+  charged=$(cat /sys/fs/cgroup/spillway.slice/session.scope/memory.current)
   ((charged > 90 << 20)) || bug_shows "the unit is charged only $charged bytes"
 }

@@ -3,7 +3,7 @@
 
 # from_a_script JOB OPTION...: `run` shares a service with a shell.
 from_a_script() {
-  systemd-run --quiet --wait --pipe "${@:2}" sh -c "spillway run --memory 32M -- $1; exit" </dev/null
+  systemd-run --quiet --wait --pipe --slice spillway.slice "${@:2}" sh -c "spillway run --memory 32M -- $1; exit" </dev/null
 }
 
 # job_runs_under FILTER

@@ -31,9 +31,7 @@ END
 
 # start_job HOW_IT_SAVES OPTION...: it leaves a file in /dev/shm.
 start_job() {
-  echo 'attach_under = "/sys/fs/cgroup/spillway.slice"' >>"$config"
-  systemctl restart spillway
-  systemd-run --quiet --unit job --slice spillway.slice --property MemoryMax=32M --property After=net.service \
+  systemd-run --quiet --unit job --slice spillway.slice --property MemoryMax=32M --property MemorySwapMax=256M --property After=net.service \
     --property "ExecStop=sh -c '$1 && touch /run/saved'" "${@:2}" \
     sh -c 'until [ -e /run/go ]; do sleep 0.3; done; head -c 32M /dev/urandom | tee /dev/shm/file >/var/tmp/copy
       (echo grow 64; sleep 1000) | puppet >/run/answer'
@@ -67,7 +65,7 @@ with_a_job_that_stops_after_spillway() {
   shut_down
 }
 
-# As a pod does, it runs on when all services have stopped. Its donors are silent until then.
+# It runs on when all services have stopped. Its donors are silent until then.
 with_a_job_that_outlasts_the_services() {
   start_host
   judge_the_shutdown
@@ -82,9 +80,7 @@ END
   add_unit judge 'sh /root/judge' DefaultDependencies=no Before=swap.target After=dev-ublkb{0..3}.swap \
     Conflicts=shutdown.target
   systemctl daemon-reload
-  echo 'attach_under = "/sys/fs/cgroup/system.slice"' >>"$config"
-  systemctl restart spillway
-  systemd-run --quiet --unit job --property MemoryMax=32M --property DefaultDependencies=no \
+  systemd-run --quiet --unit job --slice -.slice --property MemoryMax=32M --property MemorySwapMax=256M --property DefaultDependencies=no \
     --property StandardOutput=append:/run/answer --property 'ExecStopPost=echo ended' \
     sh -c '(until [ -e /run/go ]; do sleep 0.3; done; echo grow 64
       until [ -e /run/late ]; do sleep 0.3; done; echo check) | puppet'
@@ -93,5 +89,14 @@ END
   eventually grep --quiet ok /run/answer
   # shellcheck disable=SC2046
   kill -STOP $(cat "$others"/host*/agent.pid)
+  shut_down
+}
+
+# The kubelet's slice and runc's scopes have no default dependencies, so systemd does not stop them.
+with_a_pod() {
+  start_host
+  judge_the_shutdown
+  printf '[Unit]\nDefaultDependencies=no\n' >/etc/systemd/system/kubepods.slice
+  start_job 'cmp /dev/shm/file /var/tmp/copy' --slice kubepods.slice --property DefaultDependencies=no
   shut_down
 }

@@ -8,7 +8,7 @@ swap_is_soon_on() {
   for round in 1 2 3; do
     grep --quiet nbd /proc/swaps
     if dmesg | grep 'read@0,.*Runtime 30 seconds'; then bug_shows "in round $round, a read of a new device waited for its timeout"; fi
-    systemctl stop spillway
+    systemctl stop spillway-swap
     systemctl start spillway
     eventually test -e /run/spillway-swap/on
   done

@@ -3,14 +3,13 @@
 
 # As make-portable and `install` leave the node.
 install_as_daemon_set() {
-  mkdir --parents /opt/spillway/current/bin /host
-  mv /usr/bin/spillway /opt/spillway/current/bin
+  mkdir --parents /opt/spillway/current/sbin /host
+  mv /usr/bin/spillway /opt/spillway/current/sbin
   mv /usr/libexec/spillway/* /opt/spillway/current
   mv /lib/systemd/system/spillway*.service /etc/systemd/system
-  sed --in-place -e 's|/usr/bin/spillway|/opt/spillway/current/bin/spillway|' \
-    -e 's|/usr/libexec/spillway|/opt/spillway/current|' /etc/systemd/system/spillway*.service /opt/spillway/current/{after-stop,swap-off}
-  ln --symbolic /opt/spillway/current/bin/spillway /usr/local/bin
-  install -D <(echo "version = 2") /etc/containerd/config.toml
+  sed --in-place -e 's|/usr/bin/spillway|/opt/spillway/current/sbin/spillway|' \
+    -e 's|/usr/libexec/spillway|/opt/spillway/current|' /etc/systemd/system/spillway*.service /opt/spillway/current/host-swap
+  ln --symbolic /opt/spillway/current/sbin/spillway /usr/local/bin
   mount --bind / /host
   systemctl daemon-reload
 }
@@ -23,9 +22,10 @@ uninstall_leaves_no_swap_on() {
   start_host
   start_service --property MemoryMax=24M
   tell grow 32
+  systemctl set-property --runtime job MemoryMax=64M
   cat "$others"/host*/agent.pid | xargs kill -s "$1"
   uninstall || swap_is_on || fail "it has not uninstalled"
-  if swap_is_on && [ ! -e /opt/spillway/current/bin/spillway ]; then
+  if swap_is_on && [ ! -e /opt/spillway/current/sbin/spillway ]; then
     bug_shows "the program has been removed, and swap is on"
   fi
   cat "$others"/host*/agent.pid | xargs kill -s CONT

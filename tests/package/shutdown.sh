@@ -28,9 +28,7 @@ END
 # It leaves a file in /dev/shm, and takes longer to stop than Spillway.
 start_job() {
   start_host
-  echo 'attach_under = "/sys/fs/cgroup/spillway.slice"' >>/etc/spillway/agent.toml
-  systemctl restart spillway
-  systemd-run --quiet --unit job --slice spillway.slice --property MemoryMax=32M --property After=net.service \
+  systemd-run --quiet --unit job --slice spillway.slice --property MemoryMax=32M --property MemorySwapMax=256M --property After=net.service \
     --property 'ExecStop=sh -c "while systemctl list-jobs | grep --quiet spillway.service; do sleep 1; done"' \
     sh -c 'until [ -e /run/go ]; do sleep 0.3; done; head -c 32M /dev/urandom >/dev/shm/file
       (echo grow 64; sleep 1000) | puppet >/run/answer'
@@ -54,4 +52,11 @@ service_is_inactive() { [ "$(systemctl is-active spillway)" = inactive ]; }
 end_agent() {
   systemctl kill --kill-whom main spillway
   eventually service_is_inactive
+}
+
+# Its pages do not fit its limit.
+have_a_stop_refused() {
+  systemctl stop spillway-swap || true
+  swap_is_on || fail "the stop was not refused"
+  eventually systemctl is-active --quiet spillway
 }

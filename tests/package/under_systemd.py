@@ -23,16 +23,13 @@ def _furnish(root, script):
         folder = root / ("lib/systemd/system" if file.suffix == ".service" else "usr/libexec/spillway")
         folder.mkdir(exist_ok=True)
         shutil.copy(file, folder)
+    shutil.copytree(ROOT / "deploy/kubernetes/node", root / "root/node")
     (root / "root/scene.sh").write_text(script)
 
 
-def run_scene(script, command, kernel="6.12", **options):
-    text = "".join((HERE / name).read_text() for name in ("under_systemd.sh", script)) + command
-    return run_in_debian(["jq"], lambda root: _furnish(root, text), "bash /root/scene.sh", seconds=270, memory="2G",
-                         kernel=kernel, **options)
-
-
 def check_scene(script, command, kernel="6.12", **options):
-    status = run_scene(script, command, kernel, **options)
+    text = "".join((HERE / name).read_text() for name in ("under_systemd.sh", script)) + command
+    status = run_in_debian(["jq", "libnbd-bin", "python3"], lambda root: _furnish(root, text), "bash /root/scene.sh",
+                           seconds=270, memory="2G", kernel=kernel, **options)
     known_failure_if(status == BUG_SHOWS)
     assert status == 0

@@ -13,7 +13,7 @@ others=/var/tmp/others
 
 fail() {
   echo "FAILED: $*"
-  journalctl --unit spillway --lines 30 --no-pager --output cat
+  journalctl --unit 'spillway*' --lines 30 --no-pager --output cat
   exit 1
 } >&2
 
@@ -38,22 +38,25 @@ status_says() { spillway status --json 2>/dev/null | jq --exit-status "$1" >/dev
 swap_is_on() { grep --quiet ublk /proc/swaps; }
 somebody_was_oom_killed() { ! grep --quiet --line-regexp 'oom_kill 0' /proc/vmstat; }
 
-# start_host [LINE OF agent.toml]: the donors stand for other machines, so a shutdown leaves them alone until its very end.
-start_host() {
+# start_donors [LINE OF agent.toml]: they stand for other machines, so a shutdown leaves them alone until its very end.
+start_donors() {
   systemd-run --quiet --scope --slice -.slice --property DefaultDependencies=no \
     spillway cluster up --dir $others --hosts 2 --racks 2 --lend 300M --slab 4M --delay-us 0 >/dev/null
   install -D --mode 600 $others/secret /etc/spillway/secret
   cat >$config <<END
 ${1:-}
-engine = "swap"
 rack = "ours"
 listen = "127.0.0.1:7460"
 secret_file = "secret"
 slab = "4M"
 peers = [$(sed -n 's/^listen = \(.*\)/{ address = \1 },/p' $others/host*/agent.toml | tr -d '\n')]
 END
+}
+
+start_host() {
+  start_donors "$@"
   systemctl start spillway
-  eventually test -e /run/spillway-swap/on
+  test -e /run/spillway-swap/on
 }
 
 # start COMMAND...: it runs a puppet, which `ask` then talks to.
@@ -66,9 +69,7 @@ start() {
 
 # start_service OPTION...
 start_service() {
-  systemctl is-active --quiet spillway
-  start systemd-run --quiet --pipe --unit job "$@" puppet
-  systemd-run --quiet spillway attach --cgroup /sys/fs/cgroup/system.slice/job.service
+  start systemd-run --quiet --pipe --unit job --slice spillway.slice --property MemorySwapMax=256M "$@" puppet
   eventually status_says '.containers != []'
 }
 

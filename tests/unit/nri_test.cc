@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <sys/socket.h>
 
+#include "base/removed_pager.h"
 #include "base/size.h"
 #include "nri/connection.h"
 #include "nri/messages.pb.h"
@@ -55,16 +56,18 @@ TEST(PodGrants, ASidecarWithNothingToGainIsPassedOver) {
 }
 
 TEST(PodGrants, WhatWouldDoNothingIsRefused) {
-  for (const auto& [key, value, words] :
-       std::vector<std::array<std::string, 3>>{{"spillway.memroy", "1Gi", "spillway.memroy"},
-                                               {"spillway.enable", "yes", "true or false"},
-                                               {"spillway.borrow-limit", "1Mi", "spillway.total"},
-                                               {"spillway.disk-limit", "1Mi", "spillway.total"},
-                                               {"spillway.memory", "0", "above zero"},
-                                               {"spillway.memory", "1Gi", "must be less"},
-                                               {"spillway.total", "1Gi", "must be more"},
-                                               {"spillway.total", "4Gi", "at most 3 times"},
-                                               {"spillway.protection", "4+3", "fewer failures"}}) {
+  for (const auto& [key, value, words] : std::vector<std::array<std::string, 3>>{
+           {"spillway.memroy", "1Gi", "spillway.memroy"},
+           {"spillway.enable", "yes", "true or false"},
+           {"spillway.borrow-limit", "1Mi", "spillway.total"},
+           {"spillway.disk-limit", "1Mi", "spillway.total"},
+           {"spillway.pager-cpus", "0.5", std::string(kPagerWasRemoved)},
+           {"spillway.trust-io-uring", "true", std::string(kPagerWasRemoved)},
+           {"spillway.memory", "0", "above zero"},
+           {"spillway.memory", "1Gi", "must be less"},
+           {"spillway.total", "1Gi", "must be more"},
+           {"spillway.total", "4Gi", "at most 3 times"},
+           {"spillway.protection", "4+3", "fewer failures"}}) {
     EXPECT_THAT(refusal_of(applicant_with({{key, value}})), HasSubstr(words));
   }
   EXPECT_THAT(refusal_of(applicant_with({{"spillway.memory", "1Mi"}, {"spillway.total", "2Gi"}})),
@@ -143,6 +146,9 @@ TEST_F(NriPlugin, ShowsATotalAndLeavesTheLimitAlone) {
   ASSERT_EQ(adjustment.mounts_size(), 2);
   EXPECT_EQ(adjustment.mounts(1).destination(), "/sys/fs/cgroup/memory.max");
   EXPECT_EQ(read_file(adjustment.mounts(1).source()).value_or(""), "2147483648\n");
+  container_.set_pid(1);
+  call<wire::Updates>("StartContainer", event());
+  EXPECT_TRUE(std::filesystem::is_empty(folder_));
 }
 
 TEST_F(NriPlugin, KeepsTheAllowanceThroughAResize) {

@@ -4,22 +4,21 @@ import sys
 import time
 
 from . import __doc__ as summary
-from . import agent, containerd, host
+from . import agent, host
 
 FOLLOW_INTERVAL_SECONDS = 30
 
 
 def install():
-    """Installs or upgrades the agent, and has containerd call its hook."""
+    """Installs or upgrades the agent and the plugin."""
     agent.install()
-    containerd.install()
-    objection = agent.kubelets_objection()
+    objection = agent.obstacle_to_paging()
     print(f"the node lends, but pages no pod: {objection}" if objection else "the node is ready")
 
 
 def follow():
     """Prints the agent's log, and keeps its peers and its secret current."""
-    subprocess.Popen(host.command("journalctl", "--follow", "--unit=spillway", "--output=cat"))
+    subprocess.Popen(host.command("journalctl", "--follow", "--unit=spillway*", "--output=cat"))
     reload_owed = True  # An earlier pod may have died between writing and reloading.
     while True:
         try:
@@ -34,9 +33,8 @@ def follow():
 
 
 def uninstall():
-    """Undoes `install`. Pages in swap come home."""
+    """Undoes `install`. It fails unless the pages in swap can come home."""
     agent.uninstall()
-    containerd.uninstall()
     print("Spillway has been removed from the node")
 
 

@@ -11,14 +11,18 @@ from . import cluster, host
 
 HOME = Path("/opt/spillway")  # In the image it holds one version, made by make-portable.
 CURRENT = HOME / "current"
-PROGRAM = CURRENT / "bin/spillway"
+PROGRAM = CURRENT / "sbin/spillway"
 STARTED_WITH = HOME / "started-with"  # The version and settings of the last successful start.
 STARTING = HOME / "starting"  # While it exists, the node may be running anything.
-SWAP_OFF = CURRENT / "swap-off"  # An earlier version lacks it.
+HOST_SWAP = CURRENT / "host-swap"
+SWAP_SETTINGS = "/run/spillway-swap/settings"  # Exists while swap is on.
+SLABS = "/run/spillway-slabs"
+RUNTIME_SOCKET = "/run/nri/nri.sock"
 SHORTCUT = "/usr/local/bin/spillway"
 PACKAGED_PROGRAM = "/usr/bin/spillway"
 UNIT = Path("/etc/systemd/system/spillway.service")
-UNITS = [UNIT, UNIT.with_name("spillway-ramfs.service"), UNIT.with_name("spillway-swap.service")]
+# Every unit that any version has had.
+UNITS = [UNIT, *(UNIT.with_name(f"spillway-{name}.service") for name in ("nri", "ramfs", "swap"))]
 CONFIG = "/etc/spillway/agent.toml"
 SECRET = "/etc/spillway/secret"
 HEADING = "# Written by Spillway's DaemonSet. Edit its ConfigMap, not this file.\n"
@@ -69,17 +73,26 @@ def _start(version, settings):
     host.link(CURRENT, version.name)
     host.write(CONFIG, f'{HEADING}{_peers_line()}secret_file = "{SECRET}"\n{settings}')
     for unit in UNITS:
-        if (text := host.read(version / unit.name)) is not None:  # An earlier version may lack one.
+        if (text := host.read(version / unit.name)) is not None:
             host.write(unit, text)
+        else:
+            host.remove(unit)
+    has_plugin = host.path(version / "spillway-nri.service").exists()
+    if has_plugin:
+        host.run(HOST_SWAP, "prepare")  # Its unit runs on through an upgrade.
     host.run("systemctl", "daemon-reload")
     host.run("systemctl", "enable", "spillway")
     host.restart("spillway")
+    if has_plugin:
+        host.restart("spillway-nri")
+    else:
+        subprocess.run(host.command("systemctl", "stop", "spillway-nri"), capture_output=True)
     host.write(STARTED_WITH, f"{version}\n{settings}")
     host.remove(STARTING)
 
 
 def _start_or_go_back(version, settings):
-    """The kubelet retries for ever, and each restart drains the node, so a pod tries only once."""
+    """The kubelet retries for ever, and each restart holds up the node's borrowers, so a pod tries only once."""
     secret = cluster.secret()
     record = FAILURES / hashlib.sha256((settings + secret).encode()).hexdigest()
     if record.exists():
@@ -112,7 +125,6 @@ def install():
         return
     print(f"installing {version.name}")
     _copy_version(version)
-    host.run(version / "bin/spillway", "swap", "prepare-reload")
     _start_or_go_back(version, settings)
     _remove_versions_but(version)
     try:
@@ -121,10 +133,12 @@ def install():
         print(f"the node's command is {PROGRAM}, since {SHORTCUT} cannot be made: {error}")
 
 
-def kubelets_objection() -> str:
-    """Why the agent will not turn swap on under this node's kubelet. Empty if it will."""
+def obstacle_to_paging() -> str:
+    """Empty if there is none."""
+    if not host.path(RUNTIME_SOCKET).exists():
+        return f"there is no {RUNTIME_SOCKET}; it needs containerd 2, or NRI enabled in containerd 1.7"
     doctor = subprocess.run(host.command(PROGRAM, "doctor"), capture_output=True, text=True)
-    return "".join(re.findall(r"(?m)^FAIL +kubelet +(.*)", doctor.stdout))
+    return "; ".join(dict.fromkeys(re.findall(r"(?m)^FAIL +(?:kubelet|swap) +(.*)", doctor.stdout)))
 
 
 def write_peers_and_secret():
@@ -134,20 +148,21 @@ def write_peers_and_secret():
 
 
 def _stop_for_good() -> None:
-    """A stop succeeds even if swap stays on, and then the node needs its agent and its program."""
+    """If swap has to stay on, the node needs its agent and its program."""
     started_with = host.read(STARTED_WITH)
     host.remove(STARTED_WITH)
     if not host.path(UNIT).exists():
         return
     host.run("systemctl", "disable", "--now", "spillway")
     try:
-        if host.path(SWAP_OFF).exists():
-            host.run(SWAP_OFF)
+        if host.path(SWAP_SETTINGS).exists():
+            host.run(PROGRAM, "swap", "off")
     except host.Failure:
         if started_with:
             host.write(STARTED_WITH, started_with)
         host.run("systemctl", "enable", "--now", "spillway")
         raise
+    host.run("systemctl", "stop", "spillway-nri", "spillway-swap")
 
 
 def uninstall():
@@ -155,5 +170,6 @@ def uninstall():
     if host.path(SHORTCUT).is_symlink():
         host.remove(SHORTCUT)
     host.remove(*UNITS, CONFIG, SECRET)
+    subprocess.run(host.command("umount", "--quiet", SLABS))  # An agent that was killed has left its slabs there.
     host.run("systemctl", "daemon-reload")
     shutil.rmtree(host.path(HOME), ignore_errors=True)

@@ -144,17 +144,4 @@ Status show_limit_to_self(int cgroup_version, uint64_t bytes) {
   return cover_limits(mounts, bytes);
 }
 
-Status show_limit_to(pid_t process, uint64_t bytes) {
-  const Path theirs = proc_path(process, "ns/mnt");
-  if (std::error_code gone; std::filesystem::equivalent(theirs, "/proc/self/ns/mnt", gone)) {
-    return failure("the container needs a mount namespace of its own to be shown its total");
-  }
-  TRY_ASSIGN(const auto mounts, cgroup_mounts_of(process, "memory"));
-  TRY_ASSIGN(const Fd mount_namespace, open_file(theirs, O_RDONLY));
-  if (::setns(mount_namespace.get(), CLONE_NEWNS) < 0) {
-    return errno_failure("enter the container's mount namespace");
-  }
-  return cover_limits(mounts, bytes);
-}
-
 }  // namespace spillway

@@ -1,9 +1,11 @@
 """Starts a one-node Kubernetes in the guest, and talks to it."""
 
 import json
+import re
 import ssl
 import subprocess
 import time
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -21,6 +23,10 @@ CONTAINERD_CONFIG = Path("/etc/containerd/config.toml")
 PATIENCE_SECONDS = 300
 
 
+class Refused(Exception):
+    pass
+
+
 def sh(command, stdin=None):
     return subprocess.run(command, shell=True, check=True, text=True, input=stdin,
                           stdout=subprocess.PIPE).stdout
@@ -35,22 +41,34 @@ def eventually(what, condition):
     return value
 
 
-def api(path, body=None):
-    """Far quicker than kubectl under emulation. None if the server has no answer."""
+def api(path, body=None, method=None, server=API_IP):
+    """Far quicker than kubectl under emulation. None if the server has nothing to get."""
+    kind = "strategic-merge-patch+json" if method == "PATCH" else "json"
     request = urllib.request.Request(
-        f"https://{API_IP}{path}", data=body and json.dumps(body).encode(),
-        headers={"Authorization": f"Bearer {TOKEN}", "Content-Type": "application/json"})
+        f"https://{server}{path}", data=body and json.dumps(body).encode(), method=method,
+        headers={"Authorization": f"Bearer {TOKEN}", "Content-Type": f"application/{kind}"})
     try:
         with urllib.request.urlopen(request, context=ssl._create_unverified_context()) as answer:
             return json.load(answer)
-    except OSError:
+    except OSError as error:
         if body:
-            raise
+            raise Refused(error.read().decode() if isinstance(error, urllib.error.HTTPError) else error) from error
         return None
 
 
+def summary():
+    """The kubelet's figures, by which it evicts and autoscalers decide."""
+    return eventually("the kubelet answers", lambda: api("/stats/summary", server=f"{NODE_IP}:10250"))
+
+
 def start_service(name, arguments):
-    sh(f"systemd-run --quiet --unit {name} --property Restart=always {name} {arguments}")
+    _write(f"/etc/systemd/system/{name}.service",
+           f"[Unit]\nAfter=containerd.service\n[Service]\nExecStart={name} {arguments}\nRestart=always\nRestartSec=3\n")
+    sh(f"systemctl start {name}")
+
+
+def configure_kubelet(**settings):
+    _write(KUBELET_CONFIG, json.loads(KUBELET_CONFIG.read_text()) | settings)
 
 
 def _write(path, content):
@@ -65,9 +83,9 @@ def _start_network():
     start_service("dnsmasq", f"--no-daemon --no-resolv --no-hosts --local=/#/ --bind-interfaces "
                              f"--listen-address={DNS_IP} --addn-hosts={DNS_RECORDS}")
     _write("/etc/resolv.conf", "")
-    _write("/etc/cni/net.d/pods.conf", {
-        "cniVersion": "0.4.0", "name": "pods", "type": "bridge",
-        "ipam": {"type": "host-local", "subnet": "10.244.0.0/24"}})
+    _write("/etc/cni/net.d/pods.conflist", {
+        "cniVersion": "1.0.0", "name": "pods",
+        "plugins": [{"type": "bridge", "ipam": {"type": "host-local", "subnet": "10.244.0.0/24"}}]})
 
 
 def _start_control_plane():
@@ -85,36 +103,31 @@ def _start_control_plane():
         f"--service-cluster-ip-range 10.96.0.0/24 --allow-privileged --authorization-mode RBAC "
         f"--token-auth-file {STATE}/tokens --kubelet-preferred-address-types InternalIP "
         f"--tls-cert-file {certificate} --tls-private-key-file {key} --service-account-issuer it "
-        f"--service-account-key-file {certificate} --service-account-signing-key-file {key}"))
+        f"--service-account-key-file {certificate} --service-account-signing-key-file {key} "
+        "--enable-priority-and-fairness=false"))
     eventually("the API server is up", lambda: api("/api/v1/namespaces/default"))
     client = f"--kubeconfig {KUBECONFIG} --leader-elect=false --secure-port 0"
     start_service("kube-scheduler", client)
     start_service("kube-controller-manager", (
         f"{client} --root-ca-file {certificate} --service-account-private-key-file {key} "
-        "--controllers daemonset,endpoint,nodelifecycle,serviceaccount,serviceaccount-token "
+        "--controllers daemonset,endpoint,nodelifecycle,serviceaccount,root-ca-cert-publisher "
         "--node-monitor-grace-period 10m"))
 
 
 def _start_node(cgroup_driver):
-    cri = 'plugins."io.containerd.grpc.v1.cri"'
-    config = CONTAINERD_CONFIG.read_text().replace(
-        f"[{cri}]\n", f'[{cri}]\n    sandbox_image = "localhost/puppets:latest"\n')
-    if cgroup_driver == "systemd":
-        config += (f'[{cri}.containerd.runtimes.runc]\nruntime_type = "io.containerd.runc.v2"\n'
-                   f"[{cri}.containerd.runtimes.runc.options]\nSystemdCgroup = true\n")
-    CONTAINERD_CONFIG.write_text(config)
+    config = re.sub(r"[\w.]+/pause:[\d.]+", "localhost/puppets:latest", sh("containerd config default"))
+    config = re.sub(r"\n *SystemdCgroup = .*", "", config).replace("/opt/cni/bin", "/usr/lib/cni").replace(
+        "runc.options]", f"runc.options]\nSystemdCgroup = {json.dumps(cgroup_driver == 'systemd')}")
+    _write(CONTAINERD_CONFIG, config)
     sh("systemctl restart containerd")
-    for archive in sorted(Path("/root/images").iterdir()):
-        sh(f"ctr --namespace k8s.io images import {archive}")
     _write(KUBELET_CONFIG, {
         "kind": "KubeletConfiguration", "apiVersion": "kubelet.config.k8s.io/v1beta1",
         "cgroupDriver": cgroup_driver, "clusterDNS": [DNS_IP], "clusterDomain": "cluster.local",
-        "makeIPTablesUtilChains": False, "authorization": {"mode": "AlwaysAllow"},
+        "evictionPressureTransitionPeriod": "10s", "makeIPTablesUtilChains": False,
+        "authorization": {"mode": "AlwaysAllow"},
         "authentication": {"anonymous": {"enabled": True}, "webhook": {"enabled": False}}})
-    start_service("kubelet", (
-        f"--config {KUBELET_CONFIG} --kubeconfig {KUBECONFIG} --hostname-override {NODE} "
-        f"--node-ip {NODE_IP} --container-runtime remote "
-        "--container-runtime-endpoint unix:///run/containerd/containerd.sock"))
+    start_service("kubelet", f"--config {KUBELET_CONFIG} --kubeconfig {KUBECONFIG} --hostname-override {NODE} "
+                             f"--node-ip {NODE_IP}")
 
 
 def node_condition(kind):

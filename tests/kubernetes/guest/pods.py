@@ -3,35 +3,41 @@
 import json
 from pathlib import Path
 
-from cluster import api, eventually, sh
+from cluster import api, eventually
 
 BUNDLES = Path("/run/containerd/io.containerd.runtime.v2.task/k8s.io")
 MIB = 1 << 20
+PODS = "/api/v1/namespaces/default/pods"
+LIMIT = 96  # MiB, unless a container is given another.
 
 
-def container(name="main", limit="256Mi", guaranteed=False, **fields):
+def resources(limit=LIMIT, guaranteed=False, cpu="2"):
+    limits = {"memory": f"{limit}Mi", "cpu": "700m" if guaranteed else cpu} if limit else {}
+    return {"limits": limits, "requests": limits if guaranteed else {"memory": "16Mi", "cpu": "10m"}}
+
+
+def container(name="main", limit=LIMIT, guaranteed=False, **fields):
     """As an unprivileged user, under the runtime's own seccomp and AppArmor profiles."""
-    limits = {"memory": limit, "cpu": "2"} if limit else {}
-    resources = ({"limits": {**limits, "cpu": "500m"}} if guaranteed else
-                 {"limits": limits, "requests": {"memory": "16Mi", "cpu": "10m"}})
     return {"name": name, "image": "localhost/puppets:latest", "imagePullPolicy": "Never",
-            "command": ["/bin/puppet"], "stdin": True, "resources": resources,
+            "command": ["/bin/puppet"], "stdin": True, "resources": resources(limit, guaranteed),
             "securityContext": {"runAsUser": 1000, "allowPrivilegeEscalation": False,
                                 "capabilities": {"drop": ["ALL"]},
                                 "seccompProfile": {"type": "RuntimeDefault"}}, **fields}
 
 
 class Pod:
-    def __init__(self, name, annotations=None, containers=None, restart="Never"):
+    def __init__(self, name, annotations=None, containers=None, restart="Never", **spec):
         self.name = name
-        self.uid = api("/api/v1/namespaces/default/pods", {
+        self.uid = api(PODS, {
             "metadata": {"name": name, "annotations": annotations or {}},
             "spec": {"containers": containers or [container()], "restartPolicy": restart,
-                     "terminationGracePeriodSeconds": 1}})["metadata"]["uid"]
+                     "terminationGracePeriodSeconds": 1, **spec}})["metadata"]["uid"]
 
-    def status(self, name):
-        status = api(f"/api/v1/namespaces/default/pods/{self.name}")["status"]
-        return next((each for each in status.get("containerStatuses", []) if each["name"] == name),
+    def whole_status(self):
+        return api(f"{PODS}/{self.name}")["status"]
+
+    def status(self, name="main"):
+        return next((each for each in self.whole_status().get("containerStatuses", []) if each["name"] == name),
                     {"state": {}})
 
     def await_state(self, state, name="main"):
@@ -41,8 +47,18 @@ class Pod:
         self.await_state("running", name)
         return Puppet(self, self.status(name))
 
+    def await_refusal(self):
+        """Returns the reason why its container is not created."""
+        def refusal():
+            waiting = self.status()["state"].get("waiting", {})
+            return waiting.get("reason") == "CreateContainerError" and waiting["message"]
+        return eventually(f"{self.name} is refused", refusal)
+
+    def resize(self, wanted, name="main"):
+        api(f"{PODS}/{self.name}/resize", {"spec": {"containers": [{"name": name, "resources": wanted}]}}, "PATCH")
+
     def delete(self):
-        sh(f"kubectl delete pod {self.name} --wait=false")
+        api(f"{PODS}/{self.name}", method="DELETE")
 
 
 class Puppet:
@@ -77,13 +93,16 @@ class Puppet:
             assert self.ask(command) == "ok", f"{self.name} could not {command}"
 
     def spill(self):
-        """For one that may keep 256 MiB resident."""
-        self.do("grow 320", "check")
-        assert int(self.ask("out")) >= 64 * MIB, f"too few of {self.name}'s pages are out"
+        """For one that may keep LIMIT resident."""
+        self.do(f"grow {LIMIT + 24}")
+        assert int(self.ask("out")) >= 20 * MIB, f"too few of {self.name}'s pages are out"
         return self
 
     def limit_seen(self):
-        return int((self.process / "root/sys/fs/cgroup/memory.max").read_text())
+        """In MiB, as a runtime that heeds both files reads it."""
+        texts = ((self.process / "root/sys/fs/cgroup" / name).read_text() for name in ("memory.max", "memory.high"))
+        return min(int(text) for text in texts if text != "max\n") // MIB
 
-    def setting(self, file):
-        return int((self.cgroup / file).read_text())
+    def sizes(self):
+        """Its limit and its allowance, in MiB."""
+        return tuple(int((self.cgroup / name).read_text()) // MIB for name in ("memory.max", "memory.swap.max"))

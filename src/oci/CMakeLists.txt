@@ -1,1 +1,0 @@
-spillway_library(oci spillway_container spillway_control)
