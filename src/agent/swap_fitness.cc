@@ -21,10 +21,15 @@ Status SwapFitness::take_privileges() {
 
 Status SwapFitness::check_quickly() const {
   TRY(privileges_);
-  if (!config_.swap.page_whole_host && !swap::folder::has(swap::folder::kOn)) {
-    TRY(check_overcommit_is_not_strict());
-    TRY(config_.swap.modelled ? Status() : check_services_are_closed_to_swap());
+  if (!config_.swap.page_whole_host && !config_.swap.modelled &&
+      !swap::folder::has(swap::folder::kOn)) {
+    TRY(check_services_are_closed_to_swap());
   }
+  return check_while_on();
+}
+
+Status SwapFitness::check_while_on() const {
+  TRY(config_.swap.page_whole_host ? Status() : check_overcommit_is_not_strict());
   return check_hosts_own_swap();
 }
 

@@ -25,11 +25,12 @@ class SwapFitness {
   Status check() const;
   // The same but for the kubelet and other daemons, which take a search of all processes.
   Status check_quickly() const;
-  // The part of that which also holds while swap is on, since the host can be given swap at any
-  // time.
-  Status check_hosts_own_swap() const;
+  // The part of that which also holds while swap is on, since the operator can change it any time.
+  Status check_while_on() const;
 
  private:
+  Status check_hosts_own_swap() const;
+
   const AgentConfig& config_;
   Status privileges_;
 };

@@ -39,7 +39,7 @@ SwapHost::SwapHost(EventLoop& loop, swap::Settings settings, const SwapFitness& 
       settings_(std::move(settings)),
       fitness_(fitness),
       program_(std::filesystem::read_symlink("/proc/self/exe")),
-      next_use_check_(loop.now() + kUseCheckInterval),
+      next_use_check_(loop.now() + (is_ours() ? kUseCheckInterval : 0s)),
       server_check_(loop.new_timer([this] { check_server(); })) {
   if (is_ours()) {
     turn_on([](const Status&) {});
@@ -49,7 +49,7 @@ SwapHost::SwapHost(EventLoop& loop, swap::Settings settings, const SwapFitness& 
 }
 
 void SwapHost::need_swap(Done done) {
-  if (const Status fit = is_ours() ? fitness_.check_hosts_own_swap() : Status(); !fit) {
+  if (const Status fit = is_ours() ? fitness_.check_while_on() : Status(); !fit) {
     return done(fit);
   }
   if (turning_on_.pid == 0 && is_ours() && swap::folder::has_server() && all_areas_are_on()) {
@@ -73,9 +73,11 @@ void SwapHost::turn_on(Done done) {
   run(turning_on_, {"on", "--settings", settings_.to_string()}, std::move(done));
 }
 
-void SwapHost::turn_off_if_unused() {
-  next_use_check_ = loop_.now() + kUseCheckInterval;
-  if (!is_needed_()) {
+void SwapHost::turn_off_if_unfit_and_unused() {
+  if (const Status fit = fitness_.check_while_on(); !fit && !is_needed_()) {
+    next_use_check_ = next_fitness_check_ = loop_.now() + kUseCheckInterval;
+    obstacle_ = fit.error().message;
+    spdlog::warn("turning swap off: {}", obstacle_);
     run(turning_off_, {"off", "--only-of", settings_.agent_socket}, [](const Status&) {});
   }
 }
@@ -127,10 +129,11 @@ bool SwapHost::needs_recovery() const {
 void SwapHost::check_server() {
   keep_descriptors();
   if (next_use_check_ <= loop_.now() && turning_on_.pid == 0 && turning_off_.pid == 0 &&
-      is_ours() && !fitness_.check_hosts_own_swap()) {
-    turn_off_if_unused();
+      is_ours()) {
+    turn_off_if_unfit_and_unused();
   }
-  if (!obstacle_.empty() && next_fitness_check_ <= loop_.now() && fitness_.is_meant_to_page()) {
+  if (!obstacle_.empty() && !is_ours() && next_fitness_check_ <= loop_.now() &&
+      fitness_.is_meant_to_page()) {
     turn_on([](const Status&) {});
   }
   if (turning_on_.pid == 0 && is_ours() && needs_recovery()) {

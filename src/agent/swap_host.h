@@ -55,7 +55,7 @@ class SwapHost {
 
   bool is_ours() const;  // Whether the machine has a swap that was made for this agent.
   void turn_on(Done done);
-  void turn_off_if_unused();
+  void turn_off_if_unfit_and_unused();
   bool needs_recovery() const;
   void check_server();
   void keep_descriptors();
@@ -71,8 +71,8 @@ class SwapHost {
   std::function<bool()> is_needed_ = [] { return false; };
   Command turning_on_;
   Command turning_off_;
-  Instant next_use_check_;
-  std::string obstacle_;  // Why the last attempt to turn swap on was not made.
+  Instant next_use_check_;  // At first, not before an earlier agent's containers have been found.
+  std::string obstacle_;    // Why the last attempt to turn swap on was not made.
   Instant next_fitness_check_{};
   Command recovering_;
   Command renewing_;

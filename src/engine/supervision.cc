@@ -32,7 +32,10 @@ JobJudge::JobJudge(uint64_t resident, uint64_t total, unsigned cpus)
 // What the kernel might yet drop counts only once it has tried, and has given up.
 JobJudge::Verdict JobJudge::judge(const limits::StuckWatch::Reading& reading) {
   const limits::Usage& usage = reading.usage;
-  const Duration stuck_for = stuck_.follow(reading);
+  // The kernel lets sockets pass any limit, and they drain when the job gets round to them.
+  limits::StuckWatch::Reading without_sockets = reading;
+  without_sockets.charges.resident = minus_or_zero(reading.charges.resident, usage.sockets);
+  const Duration stuck_for = stuck_.follow(without_sockets);
   const bool is_locked = minus_or_zero(usage.unevictable, usage.sockets) > resident_ / 2;
   if (stuck_for >= (is_locked ? kStuckOnLockedMemoryFor : kStuckOtherwiseFor)) {
     return usage.needed > most_ ? Verdict::kPastTotal : Verdict::kCannotBePaged;

@@ -21,9 +21,7 @@ constexpr uint64_t kLeastUsefulAllowance = 2 * kMiB;
 Duration StuckWatch::follow(const Reading& reading) {
   const Charges& charges = reading.charges;
   const Usage& usage = reading.usage;
-  // The kernel lets sockets pass any limit, and they drain when the program gets round to them.
-  const bool is_throttled = minus_or_zero(charges.resident, usage.sockets) >
-                            reading.high + reading.high / kUnthrottledDivisor;
+  const bool is_throttled = charges.resident > reading.high + reading.high / kUnthrottledDivisor;
   const bool was_throttled_again =
       std::exchange(throttlings_, charges.throttlings) != charges.throttlings;
   const bool is_refused = charges.has_oom_waiters || (is_throttled && was_throttled_again);

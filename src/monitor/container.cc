@@ -32,6 +32,7 @@ constexpr uint64_t kLoanStep = 64 * kMiB;
 constexpr Duration kUnusedLoanKeptFor = 5s;
 // Beside its locked pages, a container needs this much to work in.
 constexpr uint64_t kRoomBesideLocked = 16 * kMiB;
+constexpr uint64_t kSocketsStep = 4 * kMiB;
 constexpr uint64_t kRoomAheadOfAllocation = 256 * kMiB;
 
 uint64_t or_zero_for_no_end(uint64_t bytes) {
@@ -173,7 +174,10 @@ uint64_t Container::rightful_loan() const {
 }
 
 uint64_t Container::resident_size(const HostState& host) {
-  uint64_t size = label_.resident + rightful_loan();
+  // Unread sockets pass any limit, and the program that is to read them needs room to run.
+  const uint64_t beside_sockets = round_up(usage_.sockets, kSocketsStep) + label_.resident / 2;
+  uint64_t size = std::max(label_.resident + rightful_loan(),
+                           usage_.sockets > label_.resident / 2 ? beside_sockets : 0);
   if (large_allocation_.is_under_way(cgroup_, usage_, label_.resident / 8, host.now)) {
     const uint64_t spare = read_memory({}).value_or(MemoryReading()).available / 2;
     size = std::max(size, charges_.resident + std::min(kRoomAheadOfAllocation, spare));

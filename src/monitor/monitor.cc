@@ -216,9 +216,7 @@ void Monitor::publish() {
       loop_.post([this, status] { on_loan_(status.id, status.name, status.loan); });
     }
     if (status.pid != 0) {
-      const Path& path = container->cgroup().path();
-      policy::Pressure& pressure = running[path] = container->pressure();
-      pressure.leaves_in_runs = eviction_.makes_room_in(path);
+      running[container->cgroup().path()] = container->pressure();
       all.push_back(std::move(status));
     }
   }

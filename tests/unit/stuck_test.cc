@@ -64,13 +64,6 @@ TEST(StuckWatch, NorOneThatWaitsForItsWritesOrForTheHostsSwap) {
   EXPECT_EQ(stuck_after(2s, crowded_out, ask_again), 0s);
 }
 
-TEST(StuckWatch, NorOneWhoseSocketsFillIt) {
-  StuckWatch::Reading reading = throttled();
-  reading.usage.sockets = 32 * kMiB;
-
-  EXPECT_EQ(stuck_after(2s, reading, ask_again), 0s);
-}
-
 TEST(StuckWatch, ExchangingPagesHelpsOnlyWhileSomeAllowanceIsLeft) {
   const auto exchange = [](StuckWatch::Reading& reading) {
     ask_again(reading);
@@ -109,6 +102,13 @@ TEST(JobJudge, CountsWhatTheKernelCanDropOnlyOnceItHasGivenUp) {
 
   EXPECT_EQ(verdict_after(5s, 300 * kMiB, reading, ask_again), Verdict::kLive);
   EXPECT_EQ(verdict_after(11s, 300 * kMiB, reading, ask_again), Verdict::kPastTotal);
+}
+
+TEST(JobJudge, SparesAJobThatItsSocketsFill) {
+  StuckWatch::Reading reading = throttled();
+  reading.usage.sockets = reading.usage.unevictable = kHigh;
+
+  EXPECT_EQ(verdict_after(1min, 0, reading, ask_again), Verdict::kLive);
 }
 
 TEST(JobJudge, KillsSoonForLockedMemoryButNeverDuringAStall) {
