@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "os/contiguous_buffer.h"
 #include "os/direct_io.h"
 
 #ifdef __SANITIZE_THREAD__
@@ -24,6 +25,9 @@ std::byte* copy_from_slab(const std::byte* from, size_t size, std::byte* to) {
 #endif
   return end;
 }
+
+// A smaller one is not worth the clearing of a huge page.
+constexpr uint64_t kLargeSave = 128 * kKiB;
 
 static_assert(SlotMap::kSegmentSlots * kPageSize == kDiskBufferSize);
 
@@ -96,9 +100,12 @@ Status SlabArea::save(Extents extents, Bytes memory, const std::atomic<bool>& wa
 Status SlabArea::save_in_place(Extents extents, Bytes memory,
                                const std::atomic<bool>& wanted) const {
   std::vector<Transfer> writes;
-  MutableBytes room = disk_buffer();
+  std::optional<ContiguousBuffer> contiguous;
+  const MutableBytes buffer =
+      total_size(extents) >= kLargeSave ? contiguous.emplace().bytes() : disk_buffer();
+  MutableBytes room = buffer;
   const auto flush = [&] {
-    room = disk_buffer();
+    room = buffer;
     return wanted ? write_at_once(place_.file, std::exchange(writes, {})) : Status();
   };
   for (Extent rest : with_small_gaps_filled(extents)) {

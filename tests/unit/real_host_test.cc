@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "donor/donor.h"
+#include "os/contiguous_buffer.h"
 #include "os/direct_io.h"
 #include "os/shaped_links.h"
 #include "os/system_environment.h"
@@ -142,7 +143,7 @@ TEST(DirectDisk, SavesAndReadsScatteredPagesInAnyOrder) {
 
 TEST(DirectDisk, KeepsItsBufferBetweenSavesAndFreesItWhenIdle) {
   constexpr int kSaves = 40;
-  constexpr long kBufferPages = kDiskBufferSize / kPageSize;
+  constexpr long kBufferPages = 30;  // A larger save would take a ContiguousBuffer.
   const auto page_faults = [] {
     rusage usage{};
     ::getrusage(RUSAGE_SELF, &usage);
@@ -152,7 +153,7 @@ TEST(DirectDisk, KeepsItsBufferBetweenSavesAndFreesItWhenIdle) {
   const auto slab = *host.system->environment().disk.allocate(kSlabSize);
   const Buffer memory(kSlabSize);
   std::ranges::fill(memory.bytes(), std::byte{7});
-  const Extent extent{0, kDiskBufferSize};
+  const Extent extent{0, kBufferPages * kPageSize};
   const long faults_before = page_faults();
   bool done = false;
   // The loop does not turn meanwhile, so no pause of this process can pass for idleness.
@@ -178,6 +179,23 @@ TEST(DirectDisk, KeepsItsBufferBetweenSavesAndFreesItWhenIdle) {
   for (const Instant end = monotonic_now() + kLongEnough;
        faults_in_a_save_after_a_rest() < kBufferPages / 2;) {
     ASSERT_LT(monotonic_now(), end);
+  }
+}
+
+TEST(DirectDisk, FreesTheBufferOfALargeSaveWhenIdle) {
+  const RealHost host;
+  const auto slab = *host.system->environment().disk.allocate(kSlabSize);
+  const Buffer memory(kSlabSize);
+  const MutableBytes buffer = ContiguousBuffer().bytes();
+  std::ranges::fill(buffer, std::byte{7});
+  const Extent extent{0, kDiskBufferSize};
+  bool done = false;
+  slab->save({&extent, 1}, memory.bytes(), [&done](const Status&) { done = true; });
+  host.run_until(done);
+  unsigned char is_resident = 1;
+  for (const Instant end = monotonic_now() + kLongEnough; is_resident != 0; host.loop->turn(10ms)) {
+    ASSERT_LT(monotonic_now(), end);
+    ASSERT_EQ(::mincore(buffer.data(), kPageSize, &is_resident), 0);
   }
 }
 
