@@ -44,6 +44,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [block-speed](block-speed.md) | What a request to a kernel device costs, and what each change gained. |
 | [large-requests](large-requests.md) | When the kernel may merge requests, and the bound on what the queues hold. |
 | [large-transfers](large-transfers.md) | What bounds 2 MiB transfers, the levers tried, and an earlier study of the lone read. |
+| [page-path](page-path.md) | What a read costs under real jobs: joined reads, the server's priority, and one thread for all areas. |
 | [swap-data-path](swap-data-path.md) | From a swap request to a donor and back: the roofline, each lever alone, and why there are four areas. |
 | [adviser](adviser.md) | How the swap engine holds a limit and a total, with no OOM kill and no limit left lowered. |
 | [gate](gate.md) | Whether `memory.max` may be left to its owner: not by itself. No job was killed with MGLRU off, `memory.high` 1/16 lower, a reader of `memory.stat`, and a `swap_size` that covers all allowances. |

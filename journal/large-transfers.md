@@ -50,7 +50,7 @@ Commit 7165fa6f has all but the first behind knobs.
 | Slices of 128 KiB for 256 | The server's µs a page: 4.4 (4.3-4.8) | 5.2 (4.8-5.4) | Worse. |
 | Reads over 64 KiB do not pause writes | Both of 2M, from memory: reads 1,211, writes 365 (325-390) MiB/s | 1,040 and 548 (430-566) | The sum is the same. Written through it went from 1,315 to 1,460. Only a job can say which it prefers. |
 
-**Ordinary priority for the server is untried here:** it needs a job that gains, and the tests of an exhausted host.
+Ordinary priority, shared frames and the shared thread were [tried again under jobs](page-path.md), and kept.
 
 ## An earlier study of the lone read
 
