@@ -14,6 +14,7 @@ This page accounts for every row that went.
 | [1100](bug-1100-inner-runaway-killed-the-whole.md), [1282](bug-1282-inner-file-runaway.md), [1314](bug-1314-inner-cousins.md) | The cgroups inside a container keep their own limits, and the kernel picks the victim. |
 | [1063](bug-1063-pinned-memory-waits-for-ever.md), [1280](bug-1280-inner-guarantee.md) | A container that cannot page is killed or let grow to its limit, and does not wait. What is left while no agent runs is bug 1470. |
 | [1286](bug-1286-ban-on-writeback.md), [1315](bug-1315-inner-ban-on-writeback.md) | Zswap is off while swap is on, so a ban on its writeback stops nothing. |
+| [1350](bug-1350-unread-sockets-get-a-server-killed.md) | `run` does not kill for sockets, and `memory.high` makes room for them. Without that the server crawled for good. |
 | [1066](bug-1066-no-kill-at-the-total-without-an-agent.md) | `run` kills at the total by itself. |
 | [1283](bug-1283-fallocate-beside-a-cpuset.md) | A large `fallocate` is seen by its file's growth, from any processor. |
 | [463](bug-463-signals-wait-while-frozen.md), [1285](bug-1285-frozen-init.md), [325](bug-325-a-late-child-stays-immune.md) | Nothing is frozen, or shielded from the OOM killer. |
@@ -50,7 +51,8 @@ Each of these shares what a user sees and how to avoid it, which accounts for ei
 | 1064 | On cgroup v2, a container whose neighbour has used up `swap_size` was frozen. It now creeps on under `memory.high`, and is killed if that lasts. |
 | 365 | On cgroup v1, a running agent froze a container before its calls could fail. Nothing does now. |
 | 991 | `cluster up` closed the other cgroups on cgroup v2. It no longer does. |
-| 1350 | A server whose sockets fill its limit was killed, and now crawls. |
 | 460 | On cgroup v2, nothing holds a job of `run` to its size during a renewal. |
 | [1470](bug-1470-no-kill-without-an-agent.md) | New, in place of the hangs above. |
 | [1471](bug-1471-a-stalled-call-is-not-shown.md) | New. The adviser saw such a stall in the kernel's stack. |
+
+[Bug 1472](bug-1472-strict-overcommit-comes-late.md) is newly listed, but is not new.

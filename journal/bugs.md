@@ -48,7 +48,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1300](bug-1300-spreading-takes-the-room-for-page-outs.md) | open | Spreading takes the only room that page-outs could use |
 | [1331](bug-1331-a-stalling-donor-slows-reads.md) | open | On a busy host, a donor that stalls slows reads more than promised |
 | [1332](bug-1332-reads-leave-the-rack.md) | open | Under the swap engine, more reads can leave the rack than promised |
-| [1350](bug-1350-unread-sockets-get-a-server-killed.md) | open | On cgroup v2, a server whose unread sockets fill its limit is killed |
 | [1351](bug-1351-calls-fail-in-a-burst.md) | open | On cgroup v1, a call can fail while other threads burst at a small limit |
 | [1372](bug-1372-overloaded-disks-do-extra-work.md) | open | When all donors' disks are overloaded, each page is written five times |
 | [1373](bug-1373-fair-share-leaves-pages-degraded.md) | partly fixed | The fair share leaves a volume degraded, with no fault at all |
@@ -59,6 +58,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1424](bug-1424-page-outs-still-take-room.md) | open | In a full pool, waiting page-outs still take room that degraded pages need |
 | [1470](bug-1470-no-kill-without-an-agent.md) | open | A container that can page no more crawls while the agent is paused or away |
 | [1471](bug-1471-a-stalled-call-is-not-shown.md) | open | A page-in that stalls inside a system call is not shown |
+| [1472](bug-1472-strict-overcommit-comes-late.md) | partly fixed | Under strict overcommit, swap that a program may not use gets it killed |
 
 ## Limits
 
@@ -113,6 +113,7 @@ Only the kernel could end these, or they touch only modelled hosts. [The limits]
 | [1313](bug-1313-guarantee-after-a-downgrade.md) | fixed | An inner `memory.min` is lost in a downgrade |
 | [1314](bug-1314-inner-cousins.md) | fixed | Services two levels beneath a shared limit get their whole container killed |
 | [1315](bug-1315-inner-ban-on-writeback.md) | fixed | A container waits for good if a cgroup in it has `memory.zswap.writeback = 0` |
+| [1350](bug-1350-unread-sockets-get-a-server-killed.md) | fixed | On cgroup v2, a server whose unread sockets fill its limit is killed |
 | [1400](bug-1400-a-program-reads-eight-times-its-limit.md) | fixed | Under `attach_under` a program read eight times its limit |
 | [1401](bug-1400-a-program-reads-eight-times-its-limit.md) | the kernel's | The kernel may kill a container that reaches its limit before the adviser has looked |
 

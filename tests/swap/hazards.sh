@@ -1,4 +1,4 @@
-# shellcheck shell=dash disable=SC2154
+# shellcheck shell=dash
 # What test_hazards_in_guests.py runs, after guest.sh.
 
 # passes LIMIT_MIB PROGRAM NAME
@@ -19,11 +19,5 @@ pages_survive_compaction() {
 
 server_outlasts_full_sockets() {
   scenes clients_send_more_than_the_limit 32 &
-  spillway run --memory 32M -- scenes server_reads_late 32 &
-  local job=$! until=$(($(date +%s) + 60))
-  while kill -0 $job 2>/dev/null; do
-    [ "$(date +%s)" -lt $until ] || ! grep -q over_high "/proc/$(cat "$top"/spillway-*/cgroup.procs)/stack" || exit 3
-    sleep 1
-  done
-  wait $job || fail "it ended with $?"
+  spillway run --memory 32M -- scenes server_reads_late 32 || fail "it ended with $?"
 }

@@ -6,11 +6,9 @@ so only `make test-long` runs every hazard there.
 
 import pytest
 
-from harness.checks import KnownFailure, known_failure_if
 from harness.vm import PROCESSOR
 from swap.guests import run_checks
 from swap.hazards import all_hazards
-from swap.scene import BUG_SHOWS
 
 pytestmark = [pytest.mark.guest, pytest.mark.timeout(700)]
 
@@ -73,8 +71,6 @@ def test_pages_survive_the_kernel_compacting_memory():
     assert play("pages_survive_compaction") == 0
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 1350: memory.high slows it too much to empty them")
 def test_a_server_outlasts_sockets_that_fill_its_limit():
-    status = play("server_outlasts_full_sockets")
-    known_failure_if(status == BUG_SHOWS)
-    assert status == 0
+    """Bug 1350."""
+    assert play("server_outlasts_full_sockets") == 0
