@@ -39,6 +39,18 @@ In 60,000 seeds, with 116,000 drops and 65,000 copies, the floor held. Each plan
 | A seal is for good | 1,330 |
 | The witness is sealed | 8,074 |
 
+**On real processes,** with 1,250 slabs of 64 KiB on three holders that have no disks, and all nine agents on two cores:
+
+| who reclaims everything | takes | afterwards |
+|---|---|---|
+| one | 0.10 to 0.18 s | Three trusted copies of each, after 2.2 to 3.5 s. |
+| two | 1.6 s; a third of the slabs go on one yes | Three copies of each, but in 85% of stripes one or two are doubtful, since their witness left. |
+| all three | 1.6 s; at least 3 MiB each is late | Two or three copies of each; three in four stripes have no trusted one. |
+
+The last two rows are bound by the heirs' checks of signatures, at 1 ms a slab. Doubtful copies say yes to nobody but their source, so until the volume has checked them, their next reclaim needs a disk.
+
+A fixed 100 ms for answers was a wrong guess: with so many questions the last came later, and a tenth of the heirs were called early and copied without a witness. The time now runs from the holder's last answer.
+
 ## Traps that the design did not name
 
 | | so |

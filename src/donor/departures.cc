@@ -3,16 +3,8 @@
 namespace spillway {
 namespace {
 
-// How long the other holders have to answer before the reclaim looks elsewhere.
-constexpr Duration kTimeForYes = 100ms;
-
 bool is_being_reclaimed(const Slab& slab) {
   return slab.memory && slab.departure && slab.departure->purpose == Departure::Purpose::kReclaim;
-}
-
-bool is_refused(const Departure& departure, Instant now) {
-  return departure.awaited == 0 || departure.has_called_heir ||
-         now >= departure.started_at + kTimeForYes;
 }
 
 void drop_if_staying(Ledger& ledger, Leaver& leaver, uint64_t target, size_t racks) {
@@ -47,7 +39,6 @@ bool leaves_by_ticket(const Slab& slab) {
 
 uint64_t advance_departures(Ledger& ledger, Leaver& leaver, uint64_t target, Haste haste) {
   drop_if_staying(ledger, leaver, target, Leaver::kRacksToStay);
-  const Instant now = ledger.env().clock.now();
   std::vector<Slab*> unasked;
   std::vector<Slab*> refused;
   size_t awaited = 0;
@@ -57,7 +48,7 @@ uint64_t advance_departures(Ledger& ledger, Leaver& leaver, uint64_t target, Has
       others += slab.memory ? 1 : 0;
     } else if (!is_being_reclaimed(slab)) {
       unasked.push_back(&slab);
-    } else if (is_refused(*slab.departure, now)) {
+    } else if (!leaver.expects_answers(*slab.departure)) {
       refused.push_back(&slab);
     } else {
       ++awaited;

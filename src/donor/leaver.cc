@@ -9,6 +9,9 @@ namespace spillway {
 namespace {
 
 constexpr Duration kLeavingStep = 20ms;
+// How long a holder has to answer, and how long if it is busy with the questions before.
+constexpr Duration kTimeForYes = 100ms;
+constexpr Duration kLongestTimeForYes = 600ms;
 // A holder that has said no may have dropped its ticket since, and an heir may have become whole.
 constexpr Duration kAskAgainAfter = 100ms;
 // If the hints have led to fewer than two holders by then, every host in the charter is asked.
@@ -79,6 +82,20 @@ void Leaver::start(Slab& slab, Departure::Purpose purpose) {
   timer_->set_no_later_than(clock_.now() + kLeavingStep);
 }
 
+bool Leaver::expects_answers(const Departure& departure) const {
+  const Instant now = clock_.now();
+  if (departure.has_called_heir || now >= departure.started_at + kLongestTimeForYes) {
+    return false;
+  }
+  for (const unsigned host : SetBits(departure.awaited & ~departure.answered)) {
+    const Instant heard_at = links_.heard_at(departure.view->charter.hosts[host].address);
+    if (now < std::max(departure.started_at, heard_at) + kTimeForYes) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void Leaver::call_heir(Slab& slab) {
   Departure& departure = *slab.departure;
   if (std::exchange(departure.has_called_heir, true)) {
@@ -86,6 +103,7 @@ void Leaver::call_heir(Slab& slab) {
   }
   const auto on_whole = [this, weak = std::weak_ptr(slab.departure)](HostIndex heir) {
     if (const auto waiting = weak.lock()) {
+      waiting->is_heir_whole = true;
       note_holders(ledger_, waiting->slab, bit(heir), 0);
       ask(*waiting, bit(heir));
     }
@@ -96,13 +114,15 @@ void Leaver::call_heir(Slab& slab) {
 }
 
 void Leaver::drop(Slab& slab) {
-  const Departure& departure = *slab.departure;
+  Departure& departure = *slab.departure;
   CHECK(departure.racks_staying() > 0);
+  departure.view->fitness[departure.view->own] = Fitness::kNone;
+  departure.view->is_last_copy_left = departure.racks_staying() < kRacksToStay;
+  // If its heir is all that stays, another must follow.
+  departure.has_called_heir &= !(departure.is_heir_whole && departure.view->is_last_copy_left);
   if (departure.purpose == Departure::Purpose::kReclaim) {
     call_heir(slab);
   }
-  departure.view->fitness[departure.view->own] = Fitness::kNone;
-  departure.view->is_last_copy_left = departure.racks_staying() < kRacksToStay;
   ++ledger_.stats().slabs_left;
   ledger_.stats().slabs_left_to_one += departure.view->is_last_copy_left ? 1 : 0;
   ledger_.set_standing(slab, Standing::kGone);
@@ -217,6 +237,7 @@ void Leaver::hear(Departure& departure, HostIndex host, Outcome outcome, Bytes b
   Slab& slab = departure.slab;
   const HolderHints hints = decode<HolderHints>(body).value_or(HolderHints{});
   departure.awaited &= ~bit(host);
+  departure.answered |= bit(host);
   departure.yes |= outcome == Outcome::kOk ? bit(host) : 0;
   departure.view->fitness[host] = std::min(hints.fitness, Fitness::kStaying);
   if (departure.purpose == Departure::Purpose::kSurplus &&

@@ -21,10 +21,12 @@ struct Departure {
   std::shared_ptr<StripeView> view;
   HostMask yes = 0;
   HostMask awaited = 0;
-  HostMask absent = 0;  // Have said that they do not hold the stripe, so hints of them are stale.
+  HostMask answered = 0;  // At least once, either way.
+  HostMask absent = 0;    // Have said that they do not hold the stripe, so hints of them are stale.
   Instant asked_at{};
   bool has_asked_everyone = false;
   bool has_called_heir = false;
+  bool is_heir_whole = false;
 
   // How many racks have promised a copy.
   size_t racks_staying() const;
@@ -51,6 +53,8 @@ class Leaver {
 
   // For such a slab. If it is leaving already, only a reclaim changes the purpose.
   void start(Slab& slab, Departure::Purpose purpose);
+  // Whether it is too early to count it as refused, and look for another way.
+  bool expects_answers(const Departure& departure) const;
   // Has its seat's next heir fetch a copy, which may then say yes. It does nothing the second time.
   void call_heir(Slab& slab);
   // Destroys the slab. At least one rack must be staying.

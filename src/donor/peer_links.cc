@@ -34,6 +34,7 @@ class PeerLinks::Link final : private Call::Caller {
   }
 
   void note_use() { used_at_ = clock_.now(); }
+  Instant heard_at() const { return heard_at_; }
   bool is_up() const { return call_ && call_->is_welcome(); }
   bool has_key(const Digest& key) const { return is_up() && call_->donor_key() == key; }
 
@@ -220,6 +221,11 @@ void PeerLinks::keep(const Address& peer, bool may_call) {
 bool PeerLinks::has_key(const Address& peer, const Digest& key) const {
   const auto link = links_.find(peer);
   return link != links_.end() && link->second->has_key(key);
+}
+
+Instant PeerLinks::heard_at(const Address& peer) const {
+  const auto link = links_.find(peer);
+  return link == links_.end() ? Instant() : link->second->heard_at();
 }
 
 void PeerLinks::learn_key(const Address& peer, std::function<void()> done) {

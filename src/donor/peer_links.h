@@ -43,6 +43,8 @@ class PeerLinks {
   // Calls `done` once has_key() is up to date. It waits for nothing that the peer has to look up.
   void learn_key(const Address& peer, std::function<void()> done);
 
+  // When it last sent anything on this donor's link to it. Long ago if there is none.
+  Instant heard_at(const Address& peer) const;
   size_t size() const { return links_.size(); }
 
  private:

@@ -78,7 +78,7 @@ void PeerSession::as_host(const Header& request, const Address& sender,
 
 void PeerSession::resume() {
   const Held held = *std::exchange(held_, std::nullopt);
-  if (peers_.links.has_key(held.sender, key_)) {
+  if (address_ == held.sender || peers_.links.has_key(held.sender, key_)) {
     address_ = held.sender;
     held.work();
   } else {
@@ -119,7 +119,8 @@ void PeerSession::answer(const Header& request, Slab& slab, const Question& ques
 
 void PeerSession::fetch(const Header& request, const ParsedFetch& parsed) {
   if (!key_time_.has_time_for_keys()) {
-    return reply(request, Outcome::kOutdated);
+    held_ = {request, *address_, [=, this] { fetch(request, parsed); }};
+    return resume_timer_->set(ledger_.env().clock.now() + 1ns);  // In the loop's next turn.
   }
   const Instant start = ledger_.env().clock.now();
   const bool is_genuine = parsed.charter.is_genuine();

@@ -48,7 +48,7 @@ class PeerSession {
   Channel& channel_;
   Digest key_;
   std::optional<Address> address_;  // At which that key has been found.
-  std::optional<Held> held_;        // Until that is known.
+  std::optional<Held> held_;        // Until that is known, or there is time for a signature.
   std::unique_ptr<Timer> resume_timer_;
   PieceServer::Queue pieces_;
   Duration silence_{};

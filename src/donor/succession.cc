@@ -32,7 +32,9 @@ void Succession::move_to_next_heir() {
   const std::vector<CharterHost>& hosts = view_->charter.hosts;
   do {
     heir_ = (heir_ + 1) % hosts.size();
-  } while (hosts[heir_].seat != hosts[view_->own].seat);
+  } while (
+      hosts[heir_].seat != hosts[view_->own].seat ||
+      (heir_ != view_->own && view_->is_last_copy_left && view_->fitness[heir_] != Fitness::kNone));
   has_ended_ = heir_ == view_->own;
 }
 
@@ -57,7 +59,7 @@ void Succession::order() {
   if (has_ended_) {
     return;
   }
-  const bool is_waiting = view_->fitness[view_->own] != Fitness::kNone;
+  const bool is_waiting = std::ranges::count(view_->fitness, Fitness::kLeaving) > 0;
   const FetchOrder order{
       .source = source,
       .witness = fittest_but(source),

@@ -95,3 +95,19 @@ def test_all_holders_leave_under_writes_and_no_acknowledged_page_is_lost(start_c
             assert traits & SEALED
             copy = stripes.read(host, stripe)
             assert {offset: copy[offset:offset + PAGE] for offset in pages} == pages
+
+
+@pytest.mark.long
+def test_one_heir_takes_a_thousand_slabs_from_a_reclaim(start_cluster, start_stripes):
+    """It checks a signature for each, and gives way to other work meanwhile."""
+    cluster = start_cluster(hosts=4, lend="128M", slab="64K", park_limit=0, lease_seconds=300)
+    stripes, count, page = start_stripes(cluster, 64 * KIB, HOLDERS), 1250, os.urandom(PAGE)
+    for stripe in range(1, count + 1):
+        stripes.lease(stripe)
+        assert stripes.write(stripe, 0, page)
+
+    cluster[0].command("reclaim", "1T", check=False)
+    wait_until(lambda: cluster[3].status()["copies_made"] == count, "the heir has them all", seconds=60)
+    wait_until(lambda: cluster[0].lent_bytes() == 0, "the leaver has dropped them all")
+    assert {stripe: list(holders) for stripe, holders in stripes.find().items()} == {
+        stripe: [1, 2, 3] for stripe in range(1, count + 1)}

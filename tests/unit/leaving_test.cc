@@ -137,6 +137,15 @@ TEST(Leaving, HeirsThatAreFullOrDeadArePassedOver) {
   EXPECT_EQ(scene.holders(), (Hosts{1, 2, 9}));
 }
 
+TEST(Leaving, HoldersThatAreStillAnsweringAreNotRaced) {
+  Leaving scene(50);
+  scene.world.run_for(2s);
+  scene.world.conditions = {.latency = 8ms, .window = 256};
+  EXPECT_GT(scene.reclaim(0).took, 200ms);
+  EXPECT_EQ(scene.bytes_to_disks(), 0);
+  EXPECT_EQ(scene.stats(0).slabs_left, 50);
+}
+
 TEST(Leaving, WithOneHolderSilentAnHeirGivesTheSecondYes) {
   Leaving scene(1, {.has_disk = false});
   scene.cluster.machine(1).pause();
@@ -156,6 +165,16 @@ TEST(Leaving, WithNoHeirTheDiskDoesAndWithNeitherOneYesDoesAtTheDeadline) {
     EXPECT_EQ(scene.stats(0).slabs_left_to_one, has_disk ? 0 : 1);
     EXPECT_EQ(scene.holders(), has_disk ? (Hosts{0, 2}) : (Hosts{2}));
   }
+}
+
+TEST(Leaving, AnHeirThatIsLeftWithTheOnlyCopyGetsASecond) {
+  Leaving scene(1, {.has_disk = false});
+  scene.cluster.crash(1);
+  scene.cluster.crash(2);
+  scene.owner.machine().pause();
+  EXPECT_FALSE(scene.reclaim(0).is_late);
+  scene.world.run_for(100ms);
+  EXPECT_EQ(scene.holders(), (Hosts{3, 6}));
 }
 
 TEST(Leaving, TwoHoldersInOneRackAreOneYes) {
