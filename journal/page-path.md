@@ -55,7 +55,7 @@ So a thread above the areas' looks every 100 ms, and makes them real-time for 5 
 The first rule for waits, 50 ms whatever the thread had run, kept them real-time for half of DuckDB's run. `tests/swap/test_priorities.py` exhausts a guest that began with plenty.
 
 **The shared thread.** With four areas each thread gets a request every 600 µs, too seldom to poll for. One thread gets them all. At first it also sealed everybody's writes, and the reads that took over 1 ms
-rose from 0.2% to 1.4%, which ate the gain. Now an area goes back to its own thread after one turn of 200 µs. **ublk gains nothing from it,** since a queue there belongs to one thread.
+rose from 0.2% to 1.4%, which ate the gain. Now an area goes back to its own thread after one turn of 200 µs, and stays there while its turns are that long. The table is from before that last condition. **ublk gains nothing from it,** since a queue there belongs to one thread.
 
 ## Not kept
 
