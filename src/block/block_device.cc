@@ -6,8 +6,6 @@
 #include "base/bits.h"
 #include "base/size.h"
 
-#include "base/knob.h"
-
 namespace spillway::block {
 namespace {
 
@@ -147,7 +145,7 @@ void BlockDevice::abandon(Job& job) {
   for (const Piece* piece : to_store_) {
     bytes_to_store_ -= &piece->job == &job ? piece->length : 0;
   }
-  for (auto* queue : {&to_fetch_, &to_fetch_large_, &to_store_}) {
+  for (auto* queue : {&to_fetch_, &to_store_}) {
     job.unfinished -= std::erase_if(*queue, [&job](Piece* piece) { return &piece->job == &job; });
   }
   for (Piece& piece : job.pieces) {
@@ -175,20 +173,8 @@ void BlockDevice::advance() {
     unblocked_.pop_front();
     start(job);
   }
-  for (; !to_fetch_.empty(); to_fetch_.pop_front()) {
-    Piece& piece = *to_fetch_.front();
-    if (piece.length > 32768) {
-      to_fetch_large_.push_back(&piece);
-    } else if (try_submit(piece)) {
-      piece.paces = true;
-      pacer_.note_read_begun(clock_.now());
-    } else {
-      break;
-    }
-  }
-  for (; !to_fetch_large_.empty() && (!knob(2) || large_bytes_ < uint64_t(knob(2)) * 1024) && try_submit(*to_fetch_large_.front()); to_fetch_large_.pop_front()) {
-    large_bytes_ += to_fetch_large_.front()->length;
-    if ((to_fetch_large_.front()->paces = !knob(4))) pacer_.note_read_begun(clock_.now());
+  for (; !to_fetch_.empty() && try_submit(*to_fetch_.front()); to_fetch_.pop_front()) {
+    pacer_.note_read_begun(clock_.now());
   }
   if (!to_store_.empty()) {
     next_slice_->set_no_later_than(pacer_.next_slice(clock_.now(), bytes_to_store_));
@@ -291,7 +277,7 @@ bool BlockDevice::try_submit(Piece& piece) {
   }
   const std::span pages(numbers.data(), count);
   return piece.storing ? store_.page_out(pages, piece.pages_data(), piece)
-                       : store_.page_in(pages, piece.pages_data(), knob(7) && piece.length > 32768 ? Urgency::kReadAhead : Urgency::kDemand, piece);
+                       : store_.page_in(pages, piece.pages_data(), Urgency::kDemand, piece);
 }
 
 void BlockDevice::on_completion(Piece& piece, PageMask lost) {
@@ -299,8 +285,7 @@ void BlockDevice::on_completion(Piece& piece, PageMask lost) {
   if (piece.storing) {
     pacer_.note_write_ended();
   } else {
-    if (piece.paces) pacer_.note_read_ended();
-    large_bytes_ -= piece.length > 32768 ? piece.length : 0;
+    pacer_.note_read_ended();
     store_.note_wait(monotonic_now() - piece.created);
   }
   if (lost != 0 || job.abandoned) {

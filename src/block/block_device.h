@@ -71,7 +71,6 @@ class BlockDevice final : public Device {
     Instant created = monotonic_now();
     PageMask holes = 0;  // Of a read: the pages that hold nothing, and so are not asked for.
     bool storing = false;
-    bool paces = false;
   };
 
   struct Job {
@@ -118,8 +117,6 @@ class BlockDevice final : public Device {
   std::pmr::deque<Piece*> to_fetch_{&memory_};
   std::pmr::deque<Piece*> to_store_{&memory_};
   uint64_t bytes_to_store_ = 0;
-  uint64_t large_bytes_ = 0;
-  std::pmr::deque<Piece*> to_fetch_large_{&memory_};
   WritePacer pacer_;
   std::unique_ptr<Timer> next_slice_;
 };

@@ -6,8 +6,6 @@
 #include "volume/donor_link.h"
 #include "volume/recheck.h"
 
-#include "base/knob.h"
-
 namespace spillway {
 namespace {
 
@@ -38,7 +36,7 @@ bool PageOuts::submit(std::span<const PageNumber> pages, const std::byte* data, 
   CHECK(count <= kMaxBatchPages);
   if (open_ == nullptr || open_->count + count > kMaxBatchPages ||
       open_->submissions.size() == kMaxBatchPages) {
-    if (caller_batches_ >= (knob(6) ? size_t(knob(6)) : kMaxCallerBatches)) {
+    if (caller_batches_ == kMaxCallerBatches) {
       return false;
     }
     open_ = &batches_.emplace_back(Batch{false, kAnyGrade, take_spare()});
