@@ -59,6 +59,8 @@ rose from 0.2% to 1.4%, which ate the gain. Now an area goes back to its own thr
 
 ## Not kept
 
+Commit 77eac082 has the primary donor, the polls and the levers for large requests behind knobs.
+
 | | before | after | why not |
 |---|---|---|---|
 | Two areas for four | memcached: 259 µs in the device | 160, in another run | Half the bulk rate: reads 2,650 to 1,390 MiB/s, writes from memory 1,035 to 700. On ublk it is the way to one busy thread: set `swap_areas`. |
@@ -73,6 +75,7 @@ rose from 0.2% to 1.4%, which ate the gain. Now an area goes back to its own thr
 | A lower nice value and a short slice for donors | DuckDB: 894 µs | 879 | |
 
 Not built: a ublk queue for each processor, since no host with ublk could be timed.
+`spillway_bench block` still serves each device from one real-time thread, so `make bench-block` shows neither the priority nor the shared thread.
 
 ## What is missed
 
