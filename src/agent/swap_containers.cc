@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "swap/folder.h"
+#include "swap/switch.h"
 
 namespace spillway {
 
@@ -14,7 +15,8 @@ SwapContainers::SwapContainers(EventLoop& loop, const AgentConfig& config, SwapH
       tell_areas_(std::move(tell_areas)),
       monitor_(loop,
                {.agent_socket = config.socket,
-                .containers = {config.terms.lends_locally, [&swap] { return swap.takes_pages(); }},
+                .containers = {config.terms.lends_locally, [&swap] { return swap.takes_pages(); },
+                               swap::has_reads_under_way},
                 .finder = {config.attach_scope.root, config.total_multiple},
                 .unreadable_mark = swap::folder::kUnreadable},
                std::bind_front(&SwapContainers::note_loan, this)) {

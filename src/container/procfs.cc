@@ -50,18 +50,15 @@ std::optional<TaskStat> thread_stat(pid_t thread) {
   // The name, which is the second field, may hold anything.
   const auto fields = split(text.substr(text.rfind(')') + 1), ' ');
   constexpr size_t kFirst = 3;
-  constexpr size_t kLast = 39;
+  constexpr size_t kLast = 23;
   if (fields.size() <= kLast - kFirst) {
     return std::nullopt;
   }
   const auto field = [&](size_t number_in_manual) {
     return to_number(fields[number_in_manual - kFirst]);
   };
-  return TaskStat{.state = fields[0][0],
-                  .parent = static_cast<pid_t>(field(4)),
-                  .flags = static_cast<uint32_t>(field(9)),
-                  .virtual_bytes = field(23),
-                  .cpu = static_cast<int>(field(kLast))};
+  return TaskStat{
+      .state = fields[0][0], .parent = static_cast<pid_t>(field(4)), .virtual_bytes = field(kLast)};
 }
 
 std::string unique_name_of(pid_t process) {

@@ -16,16 +16,9 @@ namespace spillway {
 Path proc_path(pid_t thread, std::string_view file);
 
 struct TaskStat {
-  static constexpr uint32_t kSignaled = 0x400;
-
   char state = '?';
   pid_t parent = 0;
-  uint32_t flags = 0;  // The kernel's PF_ bits.
   uint64_t virtual_bytes = 0;
-  int cpu = 0;
-
-  // It has taken a fatal signal, and may be dumping core.
-  bool is_dying() const { return (flags & kSignaled) != 0; }
 };
 
 std::optional<TaskStat> thread_stat(pid_t thread);

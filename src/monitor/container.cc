@@ -318,7 +318,7 @@ void Container::update_figures(const HostState& host) {
       waits_.follow(cgroup_, usage_,
                     {.is_full = usage_.needed > limits::just_under(room),
                      .is_short_of_swap = stuck_.is_held_back() && host.swap.is_full(),
-                     .has_unreadable_pages = host.has_unreadable_pages},
+                     .is_swap_being_read = options_.is_swap_being_read},
                     host.now);
   const bool is_waiting = wait != WaitWatch::Wait::kNone;
   if (std::exchange(stats_.waiting, is_waiting) == 0 && is_waiting) {

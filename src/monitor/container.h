@@ -17,12 +17,12 @@ struct HostState {
   Instant now;
   limits::HostSwap swap;
   bool has_swap = false;  // It is on, and is not being emptied.
-  bool has_unreadable_pages = false;
 };
 
 struct ContainerOptions {
   bool lends_locally = false;
   std::function<bool()> has_swap;  // As in HostState, but at this very moment.
+  std::function<bool()> is_swap_being_read;
 };
 
 // One paged container: reads its counters, and keeps its holds (see limits/holds.h) right. No call

@@ -186,8 +186,6 @@ Instant Monitor::look_at_those_due() {
     read_host_state();
   }
   host_.swap = limits::HostSwap::read();
-  host_.has_unreadable_pages =
-      !containers_.empty() && ::access(options_.unreadable_mark.c_str(), F_OK) == 0;
   follow_allowances();
   host_.now = monotonic_now();
   Instant next = std::min(host_read_at_ + kHostStateInterval,
@@ -222,7 +220,9 @@ void Monitor::publish() {
   }
   published_.store(std::move(all));
   // One lost page fails all that are read with it.
-  read_ahead_.serve(host_.has_unreadable_pages ? policy::Containers{} : running);
+  const bool has_unreadable_pages =
+      !running.empty() && ::access(options_.unreadable_mark.c_str(), F_OK) == 0;
+  read_ahead_.serve(has_unreadable_pages ? policy::Containers{} : running);
   eviction_.serve(std::move(running));
 }
 

@@ -37,7 +37,7 @@ WaitWatch::Wait WaitWatch::follow(const Cgroup& cgroup, const limits::Usage& usa
     waits_for_a_page_ = false;
   } else if (now - threads_checked_at_ >= kWaitWorthTelling) {
     threads_checked_at_ = now;
-    waits_for_a_page_ = has_thread_in_fault(cgroup, seen.has_unreadable_pages);
+    waits_for_a_page_ = has_thread_in_fault(cgroup, seen.is_swap_being_read());
   }
   if (now - had_room_at_ >= kWaitWorthTelling) {
     return Wait::kForRoom;

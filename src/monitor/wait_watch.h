@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "container/cgroups/cgroup.h"
 #include "limits/usage.h"
 
@@ -11,9 +13,9 @@ class WaitWatch {
   enum class Wait : uint8_t { kNone, kForRoom, kForAPage };
 
   struct Circumstances {
-    bool is_full = false;               // Even without page cache.
-    bool is_short_of_swap = false;      // The kernel holds it back, and the host's swap is full.
-    bool has_unreadable_pages = false;  // The host has, that is.
+    bool is_full = false;           // Even without page cache.
+    bool is_short_of_swap = false;  // The kernel holds it back, and the host's swap is full.
+    const std::function<bool()>& is_swap_being_read;  // For any container.
   };
 
   // Once a second, it looks at the threads of a container that has pages out and has got none back.

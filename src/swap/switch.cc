@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/text.h"
 #include "limits/fit.h"
 #include "limits/holds.h"
 #include "os/local_socket.h"
@@ -193,6 +194,13 @@ bool has_lost_an_area() {
     }
   }
   return false;
+}
+
+bool has_reads_under_way() {
+  return std::ranges::any_of(folder::listed_nodes(), [](const Path& node) {
+    const Path counts = Path("/sys/class/block") / node.filename() / "inflight";
+    return number_after(read_file(counts).value_or(""), "").value_or(0) != 0;
+  });
 }
 
 bool is_being_turned_off() {

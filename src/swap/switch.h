@@ -17,8 +17,11 @@ Status turn_on(const Settings& settings);
 Status turn_off(Stranded stranded, const Path& only_of = {});
 
 // Whether somebody else has turned an area off, as with `swapoff -a`. turn_on() mends that.
-// This call and the next do not block.
+// This call and the next two do not block.
 bool has_lost_an_area();
+// Whether the kernel is waiting for a read from some area.
+bool has_reads_under_way();
+
 // Whether another process is in turn_off().
 bool is_being_turned_off();
 

@@ -97,7 +97,7 @@ reads_its_limit() {
 # Bug 368.
 shows_a_stalled_page_in() {
   start_run --memory 64M
-  perform pin "grow 20"
+  perform "grow 20"
   if is_v2; then reclaim=memory.reclaim; else reclaim=memory.force_empty; fi
   await 'echo 20M >"$cgroup/$reclaim"; grep -q "^SwapCached: *0 " /proc/meminfo &&
     grep -q -E "^VmSwap:.*[0-9]{5} kB" "/proc/$(pidof puppet)/status"'

@@ -260,10 +260,6 @@ std::vector<pid_t> Cgroup::processes() const {
   }
 }
 
-bool Cgroup::has(pid_t process) const {
-  return std::ranges::count(processes(), process) > 0;
-}
-
 bool Cgroup::is_empty() const {
   constexpr int kListings = 5;
   for (int listing = 1; processes().empty(); ++listing) {

@@ -76,7 +76,6 @@ class Cgroup {
   Result<Fd> open_entrance() const;
   // It can leave out one that changes cgroups meanwhile.
   std::vector<pid_t> processes() const;
-  bool has(pid_t process) const;
   // So this takes several listings to say yes.
   bool is_empty() const;
 
