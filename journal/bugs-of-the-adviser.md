@@ -53,6 +53,5 @@ Each of these shares what a user sees and how to avoid it, which accounts for ei
 | 991 | `cluster up` closed the other cgroups on cgroup v2. It no longer does. |
 | 460 | On cgroup v2, nothing holds a job of `run` to its size during a renewal. |
 | [1470](bug-1470-no-kill-without-an-agent.md) | New, in place of the hangs above. |
-| [1471](bug-1471-a-stalled-call-is-not-shown.md) | New. The adviser saw such a stall in the kernel's stack. |
 
 [Bug 1472](bug-1472-strict-overcommit-comes-late.md) is newly listed, but is not new.

@@ -57,7 +57,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1423](bug-1423-freed-parts-of-huge-pages.md) | open | A job that frees parts of joined regions is paged though it fits |
 | [1424](bug-1424-page-outs-still-take-room.md) | open | In a full pool, waiting page-outs still take room that degraded pages need |
 | [1470](bug-1470-no-kill-without-an-agent.md) | open | A container that can page no more crawls while the agent is paused or away |
-| [1471](bug-1471-a-stalled-call-is-not-shown.md) | open | A page-in that stalls inside a system call is not shown |
 | [1472](bug-1472-strict-overcommit-comes-late.md) | partly fixed | Under strict overcommit, swap that a program may not use gets it killed |
 
 ## Limits
@@ -684,3 +683,4 @@ These were still open in the userfaultfd pager when [it was removed](removing-th
 | [1420](bug-1420-copies-fill-the-borrow-limit.md) | A coded volume at its borrow limit took no more writes, for good |
 | [1422](bug-1422-joins-fill-holes.md) | Joining regions got a job killed within its total |
 | [1440](bug-1440-cgroup-outlives-its-run.md) | `run` could end before its cgroup was removed |
+| [1471](bug-1471-a-stalled-call-is-not-shown.md) | A page-in that stalled inside a system call was not shown |
