@@ -97,6 +97,8 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 |---|---|
 | [freeing-slabs](freeing-slabs.md) | What bounds the return of slabs, and which memory can outlast an agent. |
 | [donor-to-donor](donor-to-donor.md) | The design for three copies in memory, and how fast a donor can send and checksum slabs. |
+| [lasting-slabs](lasting-slabs.md) | Where slabs lie so that they outlast the agent, and the floor of a donor's disk. |
+| [dead-hosts](dead-hosts.md) | Freeing the slabs of hosts that are dead or have rebooted. |
 | [keys](keys.md) | Ranges of protocol versions, and keys for volumes and hosts. |
 | [peers](peers.md) | How donors copy slabs and leave stripes, where that differs from the design, and the referee. |
 | [lasting-state](lasting-state.md) | Reviving a volume whose process was killed. |

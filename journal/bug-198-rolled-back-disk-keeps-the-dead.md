@@ -2,6 +2,8 @@
 
 Status: partly fixed. Found by: an independent tester.
 
+The reminders below have since made way for [the donor's own question](dead-hosts.md), which has no limit of age.
+
 **Cause.** The donor had confirmed the release, so the borrower's agent forgot the only key to those slabs. To the donor they look like a paused borrower's. A power cut just after a release can do the same. No page is lost.
 
 **Fix.** The agent sends a confirmed release again after 10 s, and then whenever the death is twice as old, for a week. At first it kept those reminders only in memory. Now the last 4,096 deaths

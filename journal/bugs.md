@@ -57,6 +57,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1423](bug-1423-freed-parts-of-huge-pages.md) | open | A job that frees parts of joined regions is paged though it fits |
 | [1424](bug-1424-page-outs-still-take-room.md) | open | In a full pool, waiting page-outs still take room that degraded pages need |
 | [1470](bug-1470-no-kill-without-an-agent.md) | open | A container that can page no more crawls while the agent is paused or away |
+| [1510](bug-1510-lasting-slabs-wait-for-a-hung-disk.md) | open | An agent that starts beside a hung disk serves none of the slabs in memory |
 | [1472](bug-1472-strict-overcommit-comes-late.md) | partly fixed | Under strict overcommit, swap that a program may not use gets it killed |
 
 ## Limits

@@ -14,16 +14,20 @@ constexpr Duration kUnmapTime = 1ms;
 class SimulatedDisk::Slab final : public DiskSlab {
  public:
   Slab(SimulatedDisk& disk, Left left)
-      : disk_(disk), label_(std::move(left.label)), contents_(std::move(left.contents)) {
+      : disk_(disk),
+        label_(std::move(left.label)),
+        contents_(std::move(left.contents)),
+        note_(std::move(left.note)) {
     disk_.used_ += contents_.size();
   }
   ~Slab() override {
     disk_.used_ -= contents_.size() + spare_;
     if (!label_.empty()) {
-      disk_.left.push_back({std::move(label_), std::move(contents_)});
+      disk_.left.push_back({std::move(label_), std::move(contents_), std::move(note_)});
     }
   }
 
+  void annotate(Bytes note) override { note_.assign(note.begin(), note.end()); }
   void erase() override { label_.clear(); }
 
   void read(std::span<const Extent> extents, Read done) override {
@@ -97,6 +101,7 @@ class SimulatedDisk::Slab final : public DiskSlab {
   SimulatedDisk& disk_;
   std::vector<std::byte> label_;
   std::vector<std::byte> contents_;
+  std::vector<std::byte> note_;
   uint64_t spare_ = 0;
   std::shared_ptr<void> alive_ = std::make_shared<bool>();
   std::shared_ptr<void> saves_wanted_ = std::make_shared<bool>();
@@ -153,7 +158,7 @@ Result<std::unique_ptr<DiskSlab>> SimulatedDisk::allocate_lasting(uint64_t size,
 std::vector<KeptSlab> SimulatedDisk::take_kept() {
   std::vector<KeptSlab> kept;
   for (Left& one : std::exchange(left, {})) {
-    kept.push_back({one.label, one.contents.size(), nullptr});
+    kept.push_back({one.label, one.contents.size(), nullptr, one.note});
     kept.back().slab = std::make_unique<Slab>(*this, std::move(one));
   }
   return kept;

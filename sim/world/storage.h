@@ -31,6 +31,7 @@ class SimulatedDisk final : public Disk {
   struct Left {
     std::vector<std::byte> label;
     std::vector<std::byte> contents;
+    std::vector<std::byte> note;
   };
 
   std::vector<Left> left;  // A test may wipe or spoil them.

@@ -42,7 +42,8 @@ std::vector<BorrowingHost> hosts_of(const std::vector<TenantStats>& tenants, uin
 std::vector<Holding> holdings_of(const std::vector<TenantStats>& tenants) {
   std::vector<Holding> holdings(tenants.size());
   std::ranges::transform(tenants, holdings.begin(), [](const TenantStats& tenant) {
-    return Holding{tenant.id, tenant.lent_bytes + tenant.parked_bytes};
+    return Holding{tenant.id, tenant.lent_bytes + tenant.parked_bytes,
+                   tenant.is_silent ? tenant.host : ""};
   });
   return holdings;
 }
@@ -136,6 +137,9 @@ Status Agent::start_lending() {
   config_.donor.host_secret = load_host_secret(system.disk_directory);
   config_.donor.repair_rate = config_.terms.repair_rate;
   config_.donor.is_own_volume = [this](VolumeId id) { return roster_ && roster_->lists(id); };
+  config_.donor.answer_whose = [this](const WhoseQuestion& question) {
+    return roster_ ? roster_->answer_whose(question.id) : WhoseAnswer();
+  };
   TRY_ASSIGN(donor_, Donor::start(system_->environment(), config_.donor));
   offer_.emplace(loop_, *donor_, local_loans_, config_.governor, config_.watched_cgroup);
   if (rack_source_ == RackSource::kEarlierBoot) {
@@ -167,7 +171,8 @@ void Agent::start_swap() {
 Status Agent::start_serving() {
   TRY_ASSIGN(records_, BorrowerRecords::open(config_.socket, config_.terms.system.disk_directory,
                                              fmt::format("{} at {}", config_.donor.site.host,
-                                                         config_.donor.listen.to_string())));
+                                                         config_.donor.listen.to_string()),
+                                             config_.never_cloned));
   folder_cleanup_.emplace(loop_, config_.terms.system.disk_directory);
   roster_.emplace(system_->environment(), *records_);
   membership_.emplace(
@@ -274,6 +279,7 @@ void Agent::finish_stopping() {
 
 void Agent::publish_terms() {
   Terms terms = config_.terms;
+  terms.agent = donor_->address();
   terms.candidates = membership_->candidates();
   if (!rack_finder_ && membership_->follows_dns() && !terms.candidates.empty()) {
     Address own = donor_->address();

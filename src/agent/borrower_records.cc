@@ -10,6 +10,7 @@
 #include "os/machine_identity.h"
 #include "os/system_random.h"
 #include "os/tcp.h"
+#include "protocol/handshake.h"
 
 namespace spillway {
 namespace {
@@ -73,24 +74,29 @@ std::string own_address_for(const BorrowerRecord& record) {
 
 }  // namespace
 
-BorrowerRecords::BorrowerRecords(Path runtime, const Path& disk_directory, std::string host)
+BorrowerRecords::BorrowerRecords(Path runtime, const Path& disk_directory, std::string host,
+                                 bool never_cloned)
     : runtime_(std::move(runtime)),
       durable_(disk_directory / "enrolments"),
       deaths_(deaths_in(disk_directory)),
+      never_cloned_(never_cloned),
       name_(std::move(host)),
       hardware_(hardware_identity()),
       disk_locks_(disk_directory / kLifeLockFile, LastingLocks::IfMissing::kCreate),
       runtime_scribe_("records", overwrite_first_line, kRuntimePatience, kCannotRecord),
-      disk_scribe_("records", replace_record, 0s, kCannotRecord) {}
+      disk_scribe_("records", replace_record, 0s, kCannotRecord) {
+  load_deaths();
+}
 
 Result<std::unique_ptr<BorrowerRecords>> BorrowerRecords::open(const Path& socket,
                                                                const Path& disk_directory,
-                                                               std::string host) {
+                                                               std::string host,
+                                                               bool never_cloned) {
   const Path runtime = enrolments_beside(socket);
   TRY(make_private_directory(runtime));
   TRY(LifeLock::create_file(runtime / kLifeLockFile, SystemRandom().draw<uint64_t>()));
   return std::unique_ptr<BorrowerRecords>(
-      new BorrowerRecords(runtime, disk_directory, std::move(host)));
+      new BorrowerRecords(runtime, disk_directory, std::move(host), never_cloned));
 }
 
 std::map<BorrowerRecords::Key, BorrowerRecord> BorrowerRecords::load() const {
@@ -139,7 +145,8 @@ std::optional<Death> BorrowerRecords::death_of(const BorrowerRecord& record) con
     return std::nullopt;
   }
   if (disk_lock == LifeLock::State::kReleased) {
-    return is_from_this_machine(record) ? Death::kAttested : Death::kPresumed;
+    const Death attested = never_cloned_ ? Death::kKnown : Death::kAttested;
+    return is_from_this_machine(record) ? attested : Death::kPresumed;
   }
   return record.process.is_from_this_boot() ? std::nullopt : std::optional(Death::kPresumed);
 }
@@ -231,33 +238,41 @@ void BorrowerRecords::remove(const Key& key) {
 void BorrowerRecords::save_death(const Key& key, const Enrolment& dead) {
   const Key name = dead.marker.empty() ? key : dead.marker.filename().string();
   disk_scribe_.change(deaths_ / name, encode_record({.enrolled = true, .enrolment = dead}));
-  saved_deaths_.push_back(name);
+  saved_deaths_.push_back({name, volume_id_for(dead.credential), dead.credential});
   for (; saved_deaths_.size() > kMaxSavedDeaths; saved_deaths_.pop_front()) {
-    disk_scribe_.change(deaths_ / saved_deaths_.front(), std::nullopt);
+    disk_scribe_.change(deaths_ / saved_deaths_.front().name, std::nullopt);
   }
 }
 
-void BorrowerRecords::remove_death(const Key& name) {
-  disk_scribe_.change(deaths_ / name, std::nullopt);
+void BorrowerRecords::remove_death(const VolumeCredential& credential) {
+  std::erase_if(saved_deaths_, [&](const PastDeath& death) {
+    if (death.credential == credential) {
+      disk_scribe_.change(deaths_ / death.name, std::nullopt);
+    }
+    return death.credential == credential;
+  });
 }
 
-std::vector<BorrowerRecords::PastDeath> BorrowerRecords::load_deaths() {
-  std::vector<PastDeath> deaths;
+std::optional<VolumeCredential> BorrowerRecords::credential_if_dead(VolumeId volume) const {
+  const auto death = std::ranges::find(saved_deaths_, volume, &PastDeath::volume);
+  return death != saved_deaths_.end() ? std::optional(death->credential) : std::nullopt;
+}
+
+void BorrowerRecords::load_deaths() {
+  std::multimap<std::filesystem::file_time_type, PastDeath> by_time;
   for (const Path& path : files_in_private_directory(deaths_)) {
     std::error_code problem;
     const auto written = std::filesystem::last_write_time(path, problem);
-    if (Result<BorrowerRecord> record = read_record(path); record && !problem) {
-      const Duration age = std::filesystem::file_time_type::clock::now() - written;
-      deaths.push_back({path.filename(), std::move(record->enrolment), age});
+    if (const Result<BorrowerRecord> record = read_record(path); record && !problem) {
+      const VolumeCredential& credential = record->enrolment.credential;
+      by_time.emplace(written, PastDeath{path.filename(), volume_id_for(credential), credential});
     } else {
       disk_scribe_.change(path, std::nullopt);
     }
   }
-  std::ranges::sort(deaths, std::greater(), &PastDeath::age);
-  for (const PastDeath& death : deaths) {
-    saved_deaths_.push_back(death.key);
+  for (const auto& [written, death] : by_time) {
+    saved_deaths_.push_back(death);
   }
-  return deaths;
 }
 
 void BorrowerRecords::retry_failures() {

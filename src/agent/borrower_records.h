@@ -21,15 +21,9 @@ class BorrowerRecords {
  public:
   using Key = std::string;
 
-  struct PastDeath {
-    Key key;
-    Enrolment enrolment;
-    Duration age;  // By the wall clock, so it may be anything.
-  };
-
   static Result<std::unique_ptr<BorrowerRecords>> open(const Path& socket,
-                                                       const Path& disk_directory,
-                                                       std::string host);
+                                                       const Path& disk_directory, std::string host,
+                                                       bool never_cloned);
 
   // What earlier agents have left.
   std::map<Key, BorrowerRecord> load() const;
@@ -42,7 +36,8 @@ class BorrowerRecords {
   // Gives it this host's name, hardware and address. While the network is down, the last stays.
   void claim(BorrowerRecord& record) const;
   // None while its volume seems to live. Only this kernel or the borrower itself can make a death
-  // known. A reboot can at best be attested, since the disk may be a copy that is exact to the bit.
+  // known. A reboot can at best be attested, since the machine may be an exact copy of one that is
+  // suspended. Where it is `never_cloned`, that is proof.
   std::optional<Death> death_of(const BorrowerRecord& record) const;
   // For its record. None unless the borrower is seen to hold its lock on the disk right now.
   LastingLocks::Identity disk_lock_of(const Enrolment& enrolment) const;
@@ -54,16 +49,22 @@ class BorrowerRecords {
   void remove(const Key& key);
   void retry_failures();
 
-  // The latest known deaths are kept on the disk beyond their records, to remind donors of.
+  // The latest known deaths are kept on the disk beyond their records, for donors that ask.
   // Each is named as the volume's marker is, or else by its key.
   void save_death(const Key& key, const Enrolment& dead);
-  void remove_death(const Key& name);
-  // Oldest first. Call it once, before the above.
-  std::vector<PastDeath> load_deaths();
+  void remove_death(const VolumeCredential& credential);
+  std::optional<VolumeCredential> credential_if_dead(VolumeId volume) const;
 
  private:
-  BorrowerRecords(Path runtime, const Path& disk_directory, std::string host);
+  struct PastDeath {
+    Key name;
+    VolumeId volume;
+    VolumeCredential credential;
+  };
 
+  BorrowerRecords(Path runtime, const Path& disk_directory, std::string host, bool never_cloned);
+
+  void load_deaths();
   std::string host_with(const std::string& hardware) const { return name_ + " on " + hardware; }
   bool names_this_host(const BorrowerRecord& record) const;
   std::string encode(BorrowerRecord record) const;
@@ -73,7 +74,8 @@ class BorrowerRecords {
   const Path runtime_;
   const Path durable_;
   const Path deaths_;
-  std::deque<Key> saved_deaths_;
+  std::deque<PastDeath> saved_deaths_;  // Oldest first.
+  const bool never_cloned_;
   const std::string name_;
   std::string hardware_;
   const LastingLocks disk_locks_;

@@ -8,8 +8,10 @@
 
 #include "agent/settings_reader.h"
 #include "base/removed_pager.h"
+#include "base/text.h"
 #include "block/kernel_device.h"
 #include "container/cgroups/cgroup_files.h"
+#include "os/machine_identity.h"
 #include "os/service_manager.h"
 
 namespace spillway {
@@ -106,6 +108,16 @@ void read_identity(SettingsReader& in, AgentConfig& config) {
   read_parsed<Address>(in, "metrics", config.metrics);
   in.path("socket", config.socket);
   in.path("pid_file", config.pid_file);
+  in.parsed("operator_key", [&](std::string_view hex) -> Status {
+    PublicKey& key = config.donor.operator_key;
+    bool is_sound = hex.size() == 2 * key.size();
+    for (size_t i = 0; is_sound && i < key.size(); ++i) {
+      key[i] = static_cast<std::byte>(to_number(hex.substr(2 * i, 2), 16));
+    }
+    is_sound &= hex == fmt::format("{:02x}", fmt::join(key, ""));
+    return is_sound ? Status()
+                    : failure("expected the 64 digits that `spillway forget --key` prints");
+  });
 }
 
 void read_membership(SettingsReader& in, MembershipOptions& membership) {
@@ -315,6 +327,8 @@ Result<AgentConfig> parse_config(const Path& file, std::string_view text) {
     // Modelled hosts lend from a disk that is no host's own.
     config.disk_floor_percent = config.swap.modelled ? 0 : config.disk_floor_percent;
     in.number("disk_floor_percent", config.disk_floor_percent, 0, 100);
+    config.never_cloned = !config.swap.modelled && is_physical_machine();
+    in.flag("never_cloned", config.never_cloned);
     read_attach_scope(in, config.attach_scope);
     in.number("total_multiple", config.total_multiple, 0, kMaxTotalMultiple);
     read_serf(in, config);

@@ -21,9 +21,6 @@ constexpr int kAgeDivisor = 4;
 constexpr Duration kSoonestRepeat = 250ms;
 constexpr Duration kLatestRepeat = 5min;
 constexpr size_t kMaxRepeats = 16 * kMaxBacklog;
-constexpr size_t kMaxReminders = kMaxRepeats / 2;
-// Each reminder comes when the death is twice as old.
-constexpr Duration kFirstReminder = 10s;
 constexpr size_t kMaxCalls = 128;
 constexpr size_t kCallsWhenShort = 4;  // Of descriptors.
 
@@ -33,30 +30,11 @@ Reaper::Reaper(const Environment& env, BorrowerRecords& records, const Terms& te
     : env_(env),
       records_(records),
       terms_(terms),
-      timer_(env.clock.new_timer([this] { send_some(); })) {
-  const Instant now = env.clock.now();
-  for (const auto& [key, dead, age] : records.load_deaths()) {
-    if (age >= kLongestBacklog) {
-      continue;
-    }
-    const auto volume =
-        std::make_shared<DeadVolume>(DeadVolume{.key = key,
-                                                .credential = dead.credential,
-                                                .report = {.peers = &terms.candidates},
-                                                .noticed_at = now - std::max(age, Duration{}),
-                                                .is_reminder = true});
-    for (const Address& donor : dead.donors) {
-      if (to_repeat_.size() < kMaxReminders) {
-        to_repeat_.emplace(now + kFirstReminder, std::pair(donor, volume));
-      }
-    }
-  }
-  timer_->set_soon();
-}
+      timer_(env.clock.new_timer([this] { send_some(); })) {}
 
 void Reaper::release(const BorrowerRecords::Key& key, const Enrolment& dead, Death death,
                      const std::vector<Address>& known) {
-  if (death == Death::kKnown && !(dead.donors.empty() && dead.marker.empty())) {
+  if (death == Death::kKnown && dead.credential != VolumeCredential{}) {
     records_.save_death(key, dead);
   }
   if (dead.donors.empty()) {
@@ -100,9 +78,8 @@ void Reaper::spare(const Enrolment& living) {
   std::erase_if(resting_, [this](const auto& entry) { return !backlogs_.contains(entry.second); });
   for (const BorrowerRecords::Key& key : keys) {
     records_.remove(key);
-    records_.remove_death(key);
-    records_.remove_death(living.marker.filename());
   }
+  records_.remove_death(living.credential);
   timer_->set_soon();
 }
 
@@ -115,6 +92,11 @@ std::vector<SignedRelease> Reaper::sign_releases(const std::vector<VolumeId>& vo
   }
   for (const auto& [time, repeat] : to_repeat_) {
     dead.insert(repeat.second->credential);
+  }
+  for (const VolumeId volume : volumes) {
+    if (const std::optional<VolumeCredential> known = records_.credential_if_dead(volume)) {
+      dead.insert(*known);
+    }
   }
   std::vector<SignedRelease> releases;
   for (const VolumeCredential& credential : dead) {
@@ -176,10 +158,7 @@ void Reaper::on_message_ended(Address donor) {
                        std::pair(donor, backlog.volumes.front()));
     backlog.volumes.pop_front();
   } else if (confirmed) {
-    remind_later(donor, *backlog.volumes.front());
     drop_first(backlog);
-  } else {
-    put_off_reminders(donor, backlog);
   }
   while (!confirmed && !backlog.volumes.empty() &&
          (backlog.volumes.size() > kMaxBacklog || age() > kLongestBacklog)) {
@@ -195,30 +174,8 @@ void Reaper::on_message_ended(Address donor) {
   timer_->set_soon();
 }
 
-// Not of a death that the volume may have refuted.
-void Reaper::remind_later(const Address& donor, DeadVolume volume) {
-  const Instant now = env_.clock.now();
-  const Duration age = now - volume.noticed_at;
-  if (volume.report.death == Death::kKnown && age < kLongestBacklog &&
-      to_repeat_.size() < kMaxReminders) {
-    volume.is_reminder = true;
-    to_repeat_.emplace(now + std::max(age, kFirstReminder),
-                       std::pair(donor, std::make_shared<DeadVolume>(std::move(volume))));
-  }
-}
-
-void Reaper::put_off_reminders(const Address& donor, Backlog& backlog) {
-  std::erase_if(backlog.volumes, [&](const auto& volume) {
-    if (volume->is_reminder) {
-      remind_later(donor, *volume);
-    }
-    return volume->is_reminder;
-  });
-}
-
 void Reaper::drop_first(Backlog& backlog) {
-  if (DeadVolume& volume = *backlog.volumes.front();
-      !volume.is_reminder && --volume.donors_left == 0) {
+  if (DeadVolume& volume = *backlog.volumes.front(); --volume.donors_left == 0) {
     records_.remove(volume.key);
   }
   backlog.volumes.pop_front();

@@ -13,8 +13,8 @@ namespace spillway {
 // Has the slabs of this host's dead borrowers deleted. It repeats each release message until the
 // donor has confirmed it: one that refuses connections may be behind a firewall, or come back with
 // the slabs on its disk. It does the same, ever more seldom, for a donor that asks it to.
-// After that it sends reminders, as the next agent will, since a power cut or a backup can undo
-// what a donor has confirmed.
+// A donor that it misses, or that a power cut or a backup takes back in time, asks: see
+// Roster::answer_whose().
 class Reaper {
  public:
   // `terms` are read anew for each message.
@@ -26,8 +26,8 @@ class Reaper {
                const std::vector<Address>& known);
   // Says no more of a volume with a state folder that has enrolled, whatever it was taken for.
   void spare(const Enrolment& living);
-  // For an operator who knows that these volumes are dead: a release for each that it still tells
-  // donors of. No other is signed, so that a mistaken id costs a living volume nothing.
+  // For an operator who knows that these volumes are dead: a release for each that it takes for
+  // dead too. No other is signed, so that a mistaken id costs a living volume nothing.
   std::vector<SignedRelease> sign_releases(const std::vector<VolumeId>& volumes) const;
 
  private:
@@ -37,7 +37,6 @@ class Reaper {
     DeathReport report;
     Instant noticed_at;
     size_t donors_left = 0;
-    bool is_reminder = false;  // It has no record, and is not tried again until its next turn.
   };
 
   // What one donor has yet to be told, one message at a time.
@@ -49,8 +48,6 @@ class Reaper {
   void enqueue(const Address& donor, std::shared_ptr<DeadVolume> volume);
   void send_some();
   void on_message_ended(Address donor);
-  void remind_later(const Address& donor, DeadVolume volume);
-  void put_off_reminders(const Address& donor, Backlog& backlog);
   void drop_first(Backlog& backlog);
 
   Environment env_;

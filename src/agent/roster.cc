@@ -240,9 +240,10 @@ void Roster::reap(Members::iterator dead, Death death) {
   BorrowerRecord& record = dead->record;
   const std::vector<Address> known_donors = record.enrolment.donors;
   if (record.enrolled && !std::exchange(record.exited, true)) {
-    // Another process may have revived the volume, and died before it could enrol.
-    if (dead->may_have_more_donors ||
-        (!record.enrolment.marker.empty() && !record.enrolment.closed)) {
+    // Donors that the record lacks will ask, but in FIPS mode no answer can be signed. Another
+    // process may have revived the volume, and died before it could enrol.
+    if (is_in_fips_mode() && (dead->may_have_more_donors ||
+                              (!record.enrolment.marker.empty() && !record.enrolment.closed))) {
       std::vector<Address> peers(terms_.candidates.size());
       std::ranges::transform(terms_.candidates, peers.begin(), &Candidate::address);
       add_donors(record.enrolment.donors, peers);
@@ -291,6 +292,16 @@ bool Roster::lists(VolumeId volume) const {
   return std::ranges::any_of(members_, [volume](const Member& member) {
     return member.record.enrolled && volume_id_for(member.record.enrolment.credential) == volume;
   });
+}
+
+WhoseAnswer Roster::answer_whose(VolumeId volume) const {
+  if (lists(volume)) {
+    return {WhoseAnswer::Verdict::kWillCall};
+  }
+  const std::optional<VolumeCredential> dead = records_.credential_if_dead(volume);
+  return dead ? WhoseAnswer{WhoseAnswer::Verdict::kReleased,
+                            SignedRelease::by(volume_key_for(*dead))}
+              : WhoseAnswer();
 }
 
 void Roster::survey(Surveyed done) {

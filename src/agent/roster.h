@@ -8,6 +8,7 @@
 #include "agent/reaper.h"
 #include "control/control_channel.h"
 #include "os/file.h"
+#include "protocol/peer_messages.h"
 
 namespace spillway {
 
@@ -34,6 +35,8 @@ class Roster {
   void send_to(const Path& state_folder, const Message& message);
 
   bool lists(VolumeId volume) const;
+  // For a donor that holds slabs of the volume, and does not hear it.
+  WhoseAnswer answer_whose(VolumeId volume) const;
   const Reaper& reaper() const { return reaper_; }
 
   // Calls `done`, later, with figures no older than this call, from all who answer promptly.

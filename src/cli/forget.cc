@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "control/client.h"
 #include "control/host_inquiry.h"
+#include "protocol/operator_key.h"
 
 namespace spillway {
 namespace {
@@ -12,7 +13,26 @@ struct ForgetOptions {
   Path agent;
   std::string host;
   bool dead_only = false;
+  Path key_file;
 };
+
+constexpr size_t kShortestOperatorSecret = 32;
+
+Result<std::optional<SigningKey>> read_operator_key(const Path& file) {
+  if (file.empty()) {
+    return std::optional<SigningKey>();
+  }
+  TRY_ASSIGN(const std::string text, read_file(file));
+  const std::string_view secret = std::string_view(text).substr(0, text.find_first_of("\r\n"));
+  if (secret.size() < kShortestOperatorSecret) {
+    return failure("{} needs a line of at least {} characters, as from `openssl rand -hex 32`",
+                   file.string(), kShortestOperatorSecret);
+  }
+  const SigningKey key = operator_key_for(secret);
+  fmt::print("Signing for donors that have: operator_key = \"{:02x}\"\n",
+             fmt::join(key.public_key(), ""));
+  return std::optional(key);
+}
 
 using Inquiries = std::vector<HostInquiry>;
 
@@ -148,8 +168,9 @@ Inquiries plan_deletions(const Inquiries& survey, const std::set<VolumeId>& livi
 }
 
 // This host's own donor is told through the control socket. The others get the releases that this
-// host's agent can sign.
-Status carry_out(const ForgetOptions& options, const std::string& secret, const Address& own,
+// host's agent can sign, and the operator's.
+Status carry_out(const ForgetOptions& options, const std::string& secret,
+                 const std::optional<SigningKey>& operator_key, const Address& own,
                  Inquiries& deletions) {
   std::set<VolumeId> dead;
   for (const HostInquiry& deletion : deletions) {
@@ -158,6 +179,10 @@ Status carry_out(const ForgetOptions& options, const std::string& secret, const 
   TRY_ASSIGN(
       Forgotten forgotten,
       ask_agent<Forgotten>(options.agent, ForgetRequest{options.host, {dead.begin(), dead.end()}}));
+  const std::string host = Name::of_volume("", options.host).host_part().escaped();
+  for (const VolumeId volume : operator_key ? dead : std::set<VolumeId>()) {
+    forgotten.releases.push_back(OperatorsRelease::by(*operator_key, host, volume));
+  }
   for (HostInquiry& deletion : deletions) {
     deletion.releases = forgotten.releases;
     if (deletion.donor == own) {
@@ -191,8 +216,8 @@ Status report_deletions(const ForgetOptions& options, const Inquiries& deletions
   name_unanswered(deletions);
   if (!unfinished.empty()) {
     return failure(
-        "some slabs are left, since a donor obeys only their volume's key or its own operator. Run "
-        "`spillway forget {}{}` on {}",
+        "some slabs are left, since a donor obeys only their volume's key, its `operator_key` "
+        "(see --key), or its own host. Run `spillway forget {}{}` on {}",
         options.dead_only ? "--dead-only " : "", host, fmt::join(unfinished, ", "));
   }
   return {};
@@ -200,6 +225,7 @@ Status report_deletions(const ForgetOptions& options, const Inquiries& deletions
 
 Result<int> forget(const ForgetOptions& options) {
   const std::string& host = options.host;
+  TRY_ASSIGN(const auto operator_key, read_operator_key(options.key_file));
   TRY_ASSIGN(const auto terms, ask_agent<Terms>(options.agent, BorrowRequest{}));
   TRY_ASSIGN(auto here, ask_agent<HostStatus>(options.agent, StatusRequest{}));
   TRY_ASSIGN(Inquiries survey, inquiries_to_every_donor(here, terms));
@@ -219,7 +245,7 @@ Result<int> forget(const ForgetOptions& options) {
     fmt::print("No donor that answered holds slabs of a dead volume of {}.\n", host);
     return 0;
   }
-  TRY(carry_out(options, terms.secrets.front(), survey.front().donor, deletions));
+  TRY(carry_out(options, terms.secrets.front(), operator_key, survey.front().donor, deletions));
   TRY(report_deletions(options, deletions));
   return 0;
 }
@@ -238,6 +264,9 @@ void add_forget_command(Command program) {
                  Presence::kRequired);
   command.flag("--dead-only", options->dead_only,
                "Forget only the volumes that the agent of HOST does not know to be alive");
+  command.path(
+      "--key", options->key_file,
+      "A file with the operator's secret, which every donor with its `operator_key` obeys");
   command.agent_socket(options->agent);
   command.on_run([options] { return forget(*options); });
 }

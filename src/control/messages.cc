@@ -153,6 +153,7 @@ void describe(BorrowingHost& borrowing, auto&& field) {
 void describe(Holding& holding, auto&& field) {
   field("volume_id", holding.id);
   field("bytes", holding.bytes);
+  field("silent_host", holding.silent_host);
 }
 
 void describe(Site& site, auto&& field) {
@@ -213,6 +214,7 @@ void describe(Terms& terms, auto&& field) {
   field("link_file", terms.system.links.shared_file);
   field("secrets", terms.secrets);
   field("candidates", terms.candidates);
+  field("agent", terms.agent);
   field("protection", terms.protection);
   field("slab_size", terms.slab_size);
   field("borrow_limit", terms.borrow_limit);

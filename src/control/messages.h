@@ -108,6 +108,7 @@ struct BorrowingHost {
 struct Holding {
   VolumeId id{};
   uint64_t bytes = 0;
+  std::string silent_host;  // The volume's host, if its lease has run out.
 };
 
 struct HostStatus {
@@ -150,6 +151,7 @@ struct Terms {
   SystemOptions system;
   ClusterSecrets secrets;
   std::vector<Candidate> candidates;
+  Address agent;  // Where donors ask what has become of a volume.
   Protection protection;
   uint64_t slab_size = kDefaultSlabSize;
   uint64_t borrow_limit = INT64_MAX;

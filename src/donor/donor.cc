@@ -22,6 +22,8 @@ namespace {
 // paused does not wake to find that all its borrowers have been silent.
 constexpr Duration kTick = 1s;
 constexpr Duration kHandshakeTime = 10s;
+// A volume that has hung up for this long may be dead, so its agent is asked.
+constexpr Duration kTimeToCallAgain = 5s;
 // For a volume that is said to have died.
 constexpr Duration kLastLease = 5s;
 // After so long in key exchanges and signatures, all else that is due goes first, such as a
@@ -129,7 +131,8 @@ class LeasingDonor final : public Donor, private Session::Host {
                         .connected = tenant.owner != nullptr,
                         .host = tenant.host,
                         .origin = {.ip = tenant.origin},
-                        .id = tenant.volume_id};
+                        .id = tenant.volume_id,
+                        .is_silent = tenant.expired};
       for (const auto& [id, slab] : tenant.slabs) {
         (slab.memory ? stats.lent_bytes : stats.parked_bytes) += slab.size;
       }
@@ -277,6 +280,9 @@ class LeasingDonor final : public Donor, private Session::Host {
   void age_lease(Tenant& tenant) {
     const DonorOptions& options = ledger_.options();
     tenant.silence += kTick;
+    if (tenant.owner == nullptr && !tenant.slabs.empty() && tenant.silence >= kTimeToCallAgain) {
+      ask_whose(ledger_, peers_.links, tenant);
+    }
     const Duration lease = tenant.rumour == Tenant::Rumour::kDead ? kLastLease : options.lease;
     if (tenant.silence <= std::min(lease, options.lease)) {
       return;
@@ -305,7 +311,6 @@ class LeasingDonor final : public Donor, private Session::Host {
       ++ledger_.stats().leases_expired;
       peers_.leaver.leave_first_seats(tenant);
     }
-    ask_whose(ledger_, peers_.links, tenant);
     parking_timer_->set_soon();
   }
 

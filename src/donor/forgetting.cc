@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/operator_key.h"
+
 namespace spillway {
 namespace {
 
@@ -11,6 +13,32 @@ constexpr size_t kMaxVolumeReports = kMaxWelcomeSize / sizeof(VolumeReport);
 
 VolumeReport report_on(const Tenant& tenant) {
   return {tenant.volume_id, tenant.held_bytes(), tenant.expired ? 1U : 0U};
+}
+
+std::vector<VolumeReport> forget(Ledger& ledger, const std::string& host, VolumeId volume) {
+  std::vector<VolumeReport> deleted;
+  for (auto& [token, tenant] : ledger.tenants()) {
+    if (tenant.host == host && tenant.volume_id == volume && tenant.expired &&
+        !tenant.slabs.empty()) {
+      spdlog::warn("told to forget {} of {}: deleting its {}", tenant.name, host,
+                   format_size(tenant.held_bytes()));
+      deleted.push_back(report_on(tenant));
+      ledger.drop_all(tenant);
+    }
+  }
+  return deleted;
+}
+
+// Checks one signature at most, since the caller has been given time for no more.
+std::vector<VolumeReport> obey_operator(Ledger& ledger, const OperatorsRelease& release) {
+  const auto named = std::ranges::find_if(ledger.tenants(), [&](const auto& entry) {
+    return entry.second.volume_id == release.volume && !entry.second.slabs.empty();
+  });
+  if (named == ledger.tenants().end() ||
+      !release.is_genuine(ledger.options().operator_key, named->second.host)) {
+    return {};
+  }
+  return forget(ledger, std::string(named->second.host), release.volume);
 }
 
 }  // namespace
@@ -33,21 +61,13 @@ std::vector<VolumeReport> list_volumes_of_host(const Ledger& ledger, const Name&
 }
 
 std::vector<VolumeReport> forget_volume(Ledger& ledger, const Name& subject) {
-  const std::string host = subject.host_part().escaped();
-  std::vector<VolumeReport> deleted;
-  for (auto& [token, tenant] : ledger.tenants()) {
-    if (tenant.host == host && tenant.volume_id == subject.id_part() && tenant.expired &&
-        !tenant.slabs.empty()) {
-      spdlog::warn("told to forget {} of {}: deleting its {}", tenant.name, host,
-                   format_size(tenant.held_bytes()));
-      deleted.push_back(report_on(tenant));
-      ledger.drop_all(tenant);
-    }
-  }
-  return deleted;
+  return forget(ledger, subject.host_part().escaped(), subject.id_part());
 }
 
 Result<std::vector<VolumeReport>> obey_release(Ledger& ledger, const SignedRelease& release) {
+  if (const std::optional<OperatorsRelease> order = OperatorsRelease::in(release)) {
+    return obey_operator(ledger, *order);
+  }
   std::vector<VolumeReport> freed;
   for (auto& [token, tenant] : ledger.tenants()) {
     if (tenant.key != release.volume || tenant.slabs.empty()) {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/charter.h"
+
 namespace spillway {
 namespace {
 
@@ -96,6 +98,7 @@ Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms, bool f
                                     std::move(disk), *std::move(record), std::move(header)});
   CHECK(is_new);
   write_record(entry->second);
+  learn_agent(entry->second);
   stats_.lent_bytes += options_.slab_size;
   quotas_.note_lease(tenant.origin);
   return Outcome::kOk;
@@ -104,6 +107,18 @@ Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms, bool f
 void Ledger::change_header(Slab& slab, const std::function<void(SlabHeader&)>& change) {
   change(slab.header);
   write_record(slab);
+  learn_agent(slab);
+}
+
+// The disk keeps the address, so that it is known after a reboot too.
+void Ledger::learn_agent(Slab& slab) {
+  if (const auto charter = Charter::from(slab.header.charter);
+      charter && charter->terms.agent.port != 0) {
+    slab.tenant.agent = charter->terms.agent;
+  }
+  if (slab.disk && slab.tenant.agent.port != 0) {
+    slab.disk->annotate(bytes_of(slab.tenant.agent));
+  }
 }
 
 Result<std::unique_ptr<MemoryRecord>> Ledger::new_record() {
@@ -178,6 +193,7 @@ void Ledger::drop_all(Tenant& tenant) {
 void Ledger::find_disk_for(Slab& slab) {
   if (!slab.disk) {
     slab.disk = reserve_disk(slab.tenant, slab.id);
+    learn_agent(slab);
   }
 }
 

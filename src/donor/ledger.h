@@ -117,6 +117,7 @@ class Ledger {
                  std::unique_ptr<DiskSlab> disk);
   // Null where memory does not last.
   Result<std::unique_ptr<MemoryRecord>> new_record();
+  static void learn_agent(Slab& slab);
   void write_record(Slab& slab) const;
   void continue_parking(Slab& slab);
   void leave_on_disk(Slab& slab);

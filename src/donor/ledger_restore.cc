@@ -38,6 +38,8 @@ void Ledger::restore() {
     if (!label || on_disk.contains({label->token, label->id})) {
       kept.slab->erase();
     } else {
+      Address& agent = tenant(label->token).agent;
+      agent = decode<Address>(kept.note).value_or(agent);
       on_disk.emplace(std::pair(label->token, label->id), std::move(kept));
     }
   }
@@ -52,6 +54,7 @@ void Ledger::restore() {
                           has_place ? std::move(on_disk.extract(found).mapped().slab) : nullptr);
     slab.record = std::move(kept.record);
     slab.header = std::move(record.header);
+    learn_agent(slab);
     if (!slab.memory) {
       slab.standing = record.is_torn ? Standing::kTorn : Standing::kParked;
     } else if (!has_place || !record.disk_is_current) {

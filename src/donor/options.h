@@ -18,6 +18,7 @@ struct DonorOptions {
   // For the host's key. It should last as long as the disk. Without it, only the name tells hosts
   // apart.
   std::optional<Digest> host_secret;
+  PublicKey operator_key{};  // Whose signature deletes a silent volume's slabs. Zero for nobody's.
   uint64_t slab_size = kDefaultSlabSize;
   uint64_t offer = 0;  // The most to lend.
   // So much of the offer, rounded down to whole slabs, is lent only for repairs. See

@@ -61,6 +61,7 @@ struct TenantStats {
   std::string host;  // The borrower's, by its own word, escaped.
   Address origin;    // Where it calls from, with no port.
   VolumeId id{};
+  bool is_silent = false;  // Its lease has run out.
 };
 
 }  // namespace spillway

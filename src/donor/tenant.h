@@ -46,6 +46,7 @@ struct Tenant {
   bool is_death_attested = false;  // That witness was its own host, after a reboot.
 
   Origin origin{};
+  Address agent;         // Of its host, as a charter has named it. Its port is zero if none has.
   Duration need_left{};  // For this long it counts as in need of room.
   bool at_share = false;
 

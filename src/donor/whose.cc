@@ -20,6 +20,17 @@ Duration gap_after(Duration silence) {
              : kLateWhoseGap;
 }
 
+// Zero if no charter says.
+Address own_address_for(const Tenant& tenant) {
+  for (const auto& [id, slab] : tenant.slabs) {
+    const std::optional<Charter> charter = charter_of(slab);
+    if (const HostIndex own = charter ? charter->find(tenant.token, id) : kNoHost; own != kNoHost) {
+      return charter->hosts[own].address;
+    }
+  }
+  return {};
+}
+
 void hear_whose(Ledger& ledger, const PublicKey& volume, Bytes body) {
   const std::optional<WhoseAnswer> answer = decode<WhoseAnswer>(body);
   if (answer && answer->verdict == WhoseAnswer::Verdict::kReleased &&
@@ -31,25 +42,18 @@ void hear_whose(Ledger& ledger, const PublicKey& volume, Bytes body) {
 }  // namespace
 
 void ask_whose(Ledger& ledger, PeerLinks& links, Tenant& tenant) {
-  if (tenant.silence < tenant.next_whose_at) {
+  if (tenant.silence < tenant.next_whose_at || tenant.agent.port == 0) {
     return;
   }
   tenant.next_whose_at = tenant.silence + gap_after(tenant.silence);
-  for (const auto& [id, slab] : tenant.slabs) {
-    const std::optional<Charter> charter = charter_of(slab);
-    if (!charter || charter->terms.agent.port == 0) {
-      continue;
-    }
-    const HostIndex own = charter->find(tenant.token, id);
-    const WhoseQuestion question{tenant.key, tenant.volume_id,
-                                 own == kNoHost ? Address() : charter->hosts[own].address};
-    return links.send(charter->terms.agent,
-                      {{.kind = Kind::kWhose},
-                       concatenate({bytes_of(question)}),
-                       [&ledger, volume = tenant.key](Outcome /*outcome*/, Bytes body) {
-                         hear_whose(ledger, volume, body);
-                       }});
-  }
+  const Address agent{tenant.agent.is_wildcard() ? tenant.origin : tenant.agent.ip,
+                      tenant.agent.port};
+  const WhoseQuestion question{tenant.key, tenant.volume_id, own_address_for(tenant)};
+  links.send(agent, {{.kind = Kind::kWhose},
+                     concatenate({bytes_of(question)}),
+                     [&ledger, volume = tenant.key](Outcome /*outcome*/, Bytes body) {
+                       hear_whose(ledger, volume, body);
+                     }});
 }
 
 }  // namespace spillway

@@ -66,6 +66,9 @@ class DiskSlab {
   // Each page is left as it was, or as it was to be.
   virtual void abandon_saves() = 0;
 
+  // Adds a few bytes to a lasting slab's label, unless it is gathering. Earlier releases ignore
+  // them.
+  virtual void annotate(Bytes note) = 0;
   // Makes a lasting slab an ordinary one, which no later process will find.
   virtual void erase() = 0;
 
@@ -78,6 +81,7 @@ struct KeptSlab {
   std::vector<std::byte> label;
   uint64_t size;
   std::unique_ptr<DiskSlab> slab;
+  std::vector<std::byte> note;
 };
 
 class Disk {

@@ -181,15 +181,17 @@ Status SlabFile::prepare(uint64_t position) {
 }
 
 Status SlabFile::write_header(const Header& header) const {
-  CHECK(header.label.size() <= kMaxLabelSize &&
-        header_size_for(header.slots.size()) <= header_size_);
+  CHECK(header.label.size() + header.note.size() < kMaxLabelSize &&
+        header.note.size() <= UINT8_MAX && header_size_for(header.slots.size()) <= header_size_);
   FirstPage page{
       .magic = kHeaderMagic,
       .position = offset_of(header.position),
       .spare_position = header.spare_position == 0 ? 0 : offset_of(header.spare_position),
       .slot_count = static_cast<uint32_t>(header.slots.size()),
       .label_size = static_cast<uint32_t>(header.label.size())};
-  std::ranges::copy(header.label, page.label.begin());
+  std::byte* const note_size = std::ranges::copy(header.label, page.label.data()).out;
+  *note_size = static_cast<std::byte>(header.note.size());
+  std::ranges::copy(header.note, note_size + 1);
   page.checksum = checksum_of(page, header.slots);
   const MutableBytes all = disk_buffer().first(header_size_for(header.slots.size()));
   std::ranges::fill(all, std::byte{0});
@@ -220,7 +222,7 @@ Result<std::optional<SlabFile::Header>> SlabFile::read_header(uint64_t position)
   TRY(read_at(file_.get(), position - header_size_, all.bytes()));
   FirstPage page{};
   std::memcpy(&page, all.data(), sizeof page);
-  if (page.magic != kHeaderMagic || page.position != position || page.label_size > kMaxLabelSize ||
+  if (page.magic != kHeaderMagic || page.position != position || page.label_size >= kMaxLabelSize ||
       (page.slot_count != 0 && page.slot_count != most_slots_for(slab_size_))) {
     return std::optional<Header>();
   }
@@ -228,6 +230,10 @@ Result<std::optional<SlabFile::Header>> SlabFile::read_header(uint64_t position)
                 {page.label.begin(), page.label.begin() + page.label_size},
                 page.spare_position,
                 std::vector<uint16_t>(page.slot_count)};
+  const Bytes rest = Bytes(page.label).subspan(page.label_size + 1);
+  const Bytes note =
+      rest.first(std::min(static_cast<size_t>(page.label.at(page.label_size)), rest.size()));
+  header.note.assign(note.begin(), note.end());
   const MutableBytes slots = std::as_writable_bytes(std::span(header.slots));
   std::ranges::copy(all.bytes().subspan(kPageSize, slots.size()), slots.begin());
   return page.checksum == checksum_of(page, header.slots) ? std::optional(std::move(header))

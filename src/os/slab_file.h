@@ -23,6 +23,7 @@ class SlabFile {
     // Only if its pages have been gathered: see SlotMap.
     uint64_t spare_position = 0;
     std::vector<uint16_t> slots;
+    std::vector<std::byte> note;  // It follows the label, after a byte that has its size.
   };
 
   static constexpr size_t kMaxLabelSize = 1024;

@@ -34,6 +34,15 @@ std::set<VolumeId> volumes_listed_by(const std::vector<const Sight*>& sights) {
   return listed;
 }
 
+// By the names that donors know them by.
+std::set<std::string> hosts_among(const std::vector<const Sight*>& sights) {
+  std::set<std::string> hosts;
+  for (const Sight* sight : sights) {
+    hosts.insert(Name::of_volume("", sight->name).host_part().escaped());
+  }
+  return hosts;
+}
+
 uint64_t unaccounted_at(const Sight& donor, const std::set<VolumeId>& listed) {
   if (!donor.latest) {
     return 0;
@@ -88,10 +97,7 @@ std::vector<const Sight*> Sampler::sights() const {
 
 std::vector<BorrowingHost> Sampler::unseen_borrowers() const {
   const std::vector<const Sight*> all = sights();
-  std::set<std::string> seen;
-  for (const Sight* sight : all) {
-    seen.insert(Name::of_volume("", sight->name).host_part().escaped());
-  }
+  const std::set<std::string> seen = hosts_among(all);
   const std::set<VolumeId> listed = volumes_listed_by(all);
   std::vector<BorrowingHost> unseen;
   for (const Sight* sight : all) {
@@ -122,6 +128,20 @@ uint64_t Sampler::unaccounted_bytes() const {
     unaccounted += unaccounted_at(*sight, listed);
   }
   return unaccounted;
+}
+
+uint64_t Sampler::bytes_of_absent_hosts() const {
+  std::vector<const Sight*> answering = sights();
+  std::erase_if(answering, [](const Sight* sight) { return !sight->latest; });
+  const std::set<VolumeId> listed = volumes_listed_by(answering);
+  const std::set<std::string> present = hosts_among(answering);
+  uint64_t bytes = 0;
+  for (const Sight* sight : answering) {
+    for (const auto& [id, held, host] : sight->latest->status.holdings) {
+      bytes += host.empty() || present.contains(host) || listed.contains(id) ? 0 : held;
+    }
+  }
+  return bytes;
 }
 
 void Sampler::fetch(std::unique_ptr<Stream> stream, std::string request, Fetch::Done done) {

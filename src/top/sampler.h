@@ -43,6 +43,8 @@ class Sampler {
   // All that the donors hold, but for the volumes that some agent lists. Nobody has said how well
   // those pages are protected.
   uint64_t unaccounted_bytes() const;
+  // The part of that whose volumes are silent, and whose hosts do not answer either.
+  uint64_t bytes_of_absent_hosts() const;
   // Why the other hosts could not be listed; empty if they could.
   const std::string& trouble() const { return trouble_; }
 

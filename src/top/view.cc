@@ -303,7 +303,15 @@ std::vector<Line> compose(const Sampler& sampler, Scope scope, size_t height) {
   if (!sampler.trouble().empty()) {
     lines.push_back({sampler.trouble(), Tone::kAlarm});
   }
-  if (const uint64_t bytes = scope == Scope::kCluster ? sampler.unaccounted_bytes() : 0) {
+  const uint64_t absent = scope == Scope::kCluster ? sampler.bytes_of_absent_hosts() : 0;
+  if (absent != 0) {
+    lines.push_back({fmt::format("donors hold {} for hosts that are dead or cut off, which is not "
+                                 "counted below; see `spillway forget`",
+                                 format_size(absent)),
+                     Tone::kWarning});
+  }
+  if (const uint64_t bytes =
+          scope == Scope::kCluster ? minus_or_zero(sampler.unaccounted_bytes(), absent) : 0) {
     summary.add_unaccounted(bytes);
     lines.push_back(
         {fmt::format("donors hold {} for borrowers that no agent lists", format_size(bytes)),

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "env/environment.h"
-#include "protocol/handshake.h"
+#include "protocol/charter.h"
 #include "protocol/volume_key.h"
 #include "volume/donor_speed.h"
 #include "volume/hurry.h"
@@ -48,6 +48,18 @@ class Context {
     }
     CHECK(epoch.value() < kLastEpoch);
     return epoch.value();
+  }
+
+  Name names() const {
+    return Name::of_volume(options.name, options.site.host, volume_id_for(credential),
+                           key.public_key());
+  }
+
+  // A charter is never stored, so it takes its stripe's id from a slab that is new.
+  Charter::Terms charter_terms(SlabId new_slab) const {
+    const uint64_t id = state.counters().epoch.value() << 32 | static_cast<uint32_t>(new_slab);
+    return {names(), StripeId{id}, static_cast<uint32_t>(options.slab_size), options.agent,
+            Custody::kBorrower};
   }
 
   // Room for one batch of pages. The few that are kept stay warm in the cache.

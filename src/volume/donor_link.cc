@@ -52,6 +52,13 @@ void DonorLink::ask_load(Header header, Bytes body, LoadDone done) {
   });
 }
 
+void DonorLink::name_agent(SlabId slab) {
+  if (call_->can_fetch() && context_.options.agent.port != 0) {
+    request({.kind = Kind::kCharter, .slab = slab},
+            Charter{context_.charter_terms(slab)}.to_bytes(), {}, 0, [](Outcome, Bytes) {});
+  }
+}
+
 Reach DonorLink::reach() const {
   if (refused_) {
     return Reach::kRefused;

@@ -37,6 +37,8 @@ class DonorLink final : private Call::Caller {
   void request(Header header, Bytes body, std::span<const iovec> payload, size_t reply_size,
                Member::Done done, Handover handover = Handover::kCopy);
   void ask_load(Header header, Bytes body, LoadDone done);
+  // Gives the slab a charter without hosts, by which the donor can ask after a silent volume.
+  void name_agent(SlabId slab);
 
   Reach reach() const;
   // How long the donor has owed an answer and said nothing, not counting this process's pauses.

@@ -30,11 +30,9 @@ constexpr unsigned kTurnedAwayOnPurpose = 2;
 }  // namespace
 
 void DonorLink::connect() {
-  const Claim claim{
-      .token = token_for(context_.credential, address_),
-      .epoch = context_.epoch(),
-      .name = Name::of_volume(context_.options.name, context_.options.site.host,
-                              volume_id_for(context_.credential), context_.key.public_key())};
+  const Claim claim{.token = token_for(context_.credential, address_),
+                    .epoch = context_.epoch(),
+                    .name = context_.names()};
   Call::Caller& caller = *this;
   call_ =
       std::make_unique<Call>(context_.env.network.connect(address_),

@@ -20,6 +20,7 @@ class RemoteMember final : public Member {
       : RemoteMember(std::move(link), std::move(id), terms.slab_size) {
     link_->ask_load({.kind = Kind::kLease, .flags = flags, .slab = slab()}, bytes_of(terms),
                     std::move(done));
+    link_->name_agent(slab());
   }
   ~RemoteMember() override { link_->release(*this); }
 

@@ -15,7 +15,7 @@ from harness.program import PAGE
 from harness.reboot import PROMISED, held_bytes
 
 SIZE = 4 * MIB
-LONGER_THAN_A_REMINDER = 12  # Seconds. The first comes 10 after a death.
+LONGER_THAN_A_REMINDER = 12  # Seconds, within which a release message is repeated.
 
 
 def copy_over(source, target):

@@ -60,6 +60,27 @@ def test_it_frees_a_lost_hosts_slabs_where_it_runs_and_names_the_other_donors(cl
     assert "No donor" in cluster[1].command("forget", "host0").stdout
 
 
+def test_with_the_operators_key_one_command_frees_every_donor(cluster, start_device, tmp_path):
+    key, wrong_key = tmp_path / "key", tmp_path / "wrong"
+    key.write_text("a" * 64 + "\n")
+    wrong_key.write_text("b" * 64 + "\n")
+    [public] = re.findall(r'operator_key = "(\w+)"', cluster[1].command("forget", "--key", key, "nobody").stdout)
+    cluster[2].configure(operator_key=public)
+    cluster[2].restart()
+    lose_the_first_host(cluster, start_device)
+    refused = cluster[1].command("forget", "--key", wrong_key, "host0", check=False)
+    assert refused.returncode == 1 and cluster[2].status()["dropped_bytes"] == 0
+    assert "host2 freed" in cluster[1].command("forget", "--key", key, "host0").stdout
+    assert held_bytes(cluster) == 0
+
+
+def test_a_dead_hosts_slabs_do_not_count_as_degraded(cluster, start_device):
+    lose_the_first_host(cluster, start_device)
+    shown = cluster[1].command("top", "--cluster").stdout
+    assert "cluster: 2 of " in shown and " 0 B degraded" in shown
+    assert re.search(r"donors hold [\d.]+ MiB for hosts that are dead or cut off", shown)
+
+
 def test_it_names_the_donors_that_do_not_answer(cluster, start_device):
     lose_the_first_host(cluster, start_device)
     absent = cluster[2].status()["listen"]

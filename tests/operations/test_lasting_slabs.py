@@ -6,7 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import MIB, Cluster, process, spillway, wait_until
+from harness import MIB, Cluster, Device, process, spillway, wait_until
+from harness.cgroup import Cgroup
 from harness.checks import assert_same, needs_root
 from harness.load import Load
 
@@ -56,6 +57,7 @@ def test_a_restart_of_every_agent_leaves_nothing_to_repair(start_cluster, start_
         assert (status["written_bytes"], status["parked_bytes"]) == (0, 0)
 
 
+@pytest.mark.threaded
 def test_the_next_agent_reclaims_what_the_last_has_lent(start_cluster, start_device):
     borrower, donor, other = start_cluster(hosts=3, slab="2M", unsaved_limit="1T")
     device = start_device(borrower, SIZE)
@@ -99,6 +101,19 @@ def test_settings_that_would_cost_pages_are_refused(start_cluster, start_device)
     donors[0].configure(slab="2M")
     donors[0].start()
     assert_same(device.read(), data)
+
+
+def test_an_agent_with_a_memory_limit_leaves_room_for_its_successors():
+    with Cgroup.create(limit=128 * MIB) as cgroup, Cluster(hosts=3, lend="1G", slab="2M") as cluster:
+        borrower, donor, _ = cluster
+        donor.restart(cgroup.wrap([]))
+        with Device(borrower, 160 * MIB) as device:
+            data = device.fill()
+            assert 64 * MIB <= donor.lent_bytes() <= 112 * MIB
+            donor.start(cgroup.wrap([]))
+            assert donor.lent_bytes() >= 64 * MIB
+            assert_same(device.read(), data)
+        assert cgroup.oom_kills() == 0
 
 
 @pytest.mark.parametrize("end", ["down", "killed", "deleted"])

@@ -59,6 +59,29 @@ def test_a_reboot_that_renumbers_the_disks_frees_the_slabs(start_cluster, start_
                "the record is gone")
 
 
+def test_a_machine_that_is_never_cloned_has_its_slabs_deleted_after_a_reboot(cluster, start_device):
+    cluster[0].configure(never_cloned=True)
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    cut_power(cluster[0], boot="earlier")
+    device.kill()
+    cluster[0].restart()
+    wait_until(lambda: held_bytes(cluster) + retained_bytes(cluster) == 0, "the slabs are gone", seconds=PROMISED)
+
+
+@needs_root
+def test_it_still_takes_no_new_boot_id_for_a_reboot(cleanup, cluster, start_device):
+    cluster[0].configure(never_cloned=True)
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    pause(cleanup, device)
+    cut_power(cluster[0])
+    cluster[0].restart(shown_boot_id(cluster[0], "another\n"))
+    time.sleep(BEYOND_DELETION)
+    device.process.send_signal(signal.SIGCONT)
+    assert_same(device.read(), data)
+
+
 @pytest.mark.xfail(reason="bugs 57 and 113: they stay until `spillway forget`", raises=TimeoutError, strict=False)
 def test_a_rebooted_hosts_slabs_leave_the_donors_disks(cluster, start_device):
     device = start_device(cluster[0], SIZE)
@@ -323,8 +346,7 @@ def test_forgotten_slabs_make_way_for_the_file_systems_other_users(cleanup, clus
             os.posix_fallocate(other.fileno(), 0, size)
 
 
-@pytest.mark.parametrize("agent", ["running", "restarted", pytest.param(
-    "a week later", marks=pytest.mark.xfail(reason="bug 198: reminders end", strict=False))])
+@pytest.mark.parametrize("agent", ["running", "restarted", "a week later"])
 def test_a_disk_that_is_rolled_back_keeps_no_slabs_of_the_dead(cluster, start_device, tmp_path, agent):
     device = start_device(cluster[0], SIZE)
     device.fill()

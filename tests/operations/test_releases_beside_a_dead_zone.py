@@ -1,4 +1,4 @@
-"""Release messages for sound donors, while hundreds of others are owed one and do not answer."""
+"""Release messages for sound donors, while hundreds of other peers do not answer."""
 
 import socket
 import time
@@ -20,7 +20,7 @@ def test_crashed_volumes_are_freed_within_30_seconds(cleanup, start_cluster, sta
     more = "".join('{{ address = "{}:{}" }}, '.format(*each.getsockname()) for each in zone)
     home.config.write_text(home.config.read_text().replace("peers = [", "peers = [" + more))
     home.kill()
-    first.kill()  # The next agent tells every peer of this.
+    first.kill()
     home.restart()
     assert home.status()["peers"] > SILENT_HOSTS
     time.sleep(10)

@@ -447,7 +447,7 @@ TEST(Whose, ADonorAsksEverMoreSeldomAndFreesWhatWasReleased) {
   world.run_for(1min);
   EXPECT_TRUE(scene.questions.empty());
   scene.owner.hang_up();
-  world.run_for(17s);
+  world.run_for(5500ms);
   ASSERT_EQ(scene.questions.size(), 1);
   EXPECT_EQ(scene.questions[0].volume, scene.owner.key().public_key());
   EXPECT_EQ(scene.questions[0].holder, scene.cluster.donor(0).address());
@@ -461,6 +461,17 @@ TEST(Whose, ADonorAsksEverMoreSeldomAndFreesWhatWasReleased) {
   EXPECT_EQ(scene.cluster.parked_bytes(), kTestSlabSize);
   scene.answer.release = SignedRelease::by(scene.owner.key());
   world.run_for(21s);
+  EXPECT_EQ(scene.cluster.parked_bytes(), 0);
+}
+
+TEST(Whose, ADonorThatHasRebootedStillKnowsWhomToAsk) {
+  Asking scene;
+  scene.owner.hang_up();
+  scene.cluster.stop(0);
+  scene.cluster.start(0);
+  ASSERT_EQ(scene.cluster.parked_bytes(), kTestSlabSize);
+  scene.answer = {WhoseAnswer::Verdict::kReleased, SignedRelease::by(scene.owner.key())};
+  scene.cluster.world().run_for(10s);
   EXPECT_EQ(scene.cluster.parked_bytes(), 0);
 }
 
