@@ -100,6 +100,8 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [lasting-slabs](lasting-slabs.md) | Where slabs lie so that they outlast the agent, and the floor of a donor's disk. |
 | [dead-hosts](dead-hosts.md) | Freeing the slabs of hosts that are dead or have rebooted. |
 | [keys](keys.md) | Ranges of protocol versions, and keys for volumes and hosts. |
+| [refilling-seats](refilling-seats.md) | How a volume has its donors repair its copies, and why two copies are still read once. |
+| [tiers](tiers.md) | What replaced the grades, repair in place and mixed slab sizes, and what that gave up. |
 | [peers](peers.md) | How donors copy slabs and leave stripes, where that differs from the design, and the referee. |
 | [lasting-state](lasting-state.md) | Reviving a volume whose process was killed. |
 | [swap-fence](swap-fence.md) | Keeping swap from all that is not opted in, and turning it off with the service. |

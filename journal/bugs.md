@@ -27,7 +27,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [838](bug-838-waiting-container-grows.md) | partly fixed | A waiting container grows far past its limit |
 | [839](bug-839-small-fallocates.md) | partly fixed | Small `fallocate`s voided the limit |
 | [840](bug-840-own-dead-pages-fill-the-pool.md) | partly fixed | A running job's dead pages fill the pool |
-| [842](bug-842-copies-blocked-the-way-back.md) | partly fixed | One donor's pause stopped a 4+2 volume's writes for good |
 | [843](bug-843-revival-beside-a-hung-disk.md) | partly fixed | A volume could not be revived while its local disk hung |
 | [932](bug-932-slow-takeover.md) | open | On slow processors, a takeover stalls pages for over 2 s |
 | [991](bug-991-modelled-swap-paged-bystanders.md) | partly fixed | A trial cluster paged programs that had not opted in |
@@ -38,13 +37,10 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1065](bug-1065-loans-outlast-the-agent.md) | partly fixed | Under the swap engine, an agent that stops does not call its loans |
 | [1067](bug-1067-no-disk-and-a-paused-borrower.md) | open | A donor with no disk gets no memory back from a paused borrower |
 | [1080](bug-1080-shutdown-tries-swap-off-once.md) | partly fixed | A shutdown whose `swap off` is refused stalls for over seven minutes |
-| [1150](bug-1150-two-stripes-held-each-others-room.md) | partly fixed | Two degraded stripes held the room for each other's repair |
 | [1151](bug-1151-spare-slab-on-a-frozen-disk.md) | open | A revived volume's reads wait for a frozen disk |
 | [1186](bug-1186-kubernetes-check-stalls.md) | open | `make test-kubernetes` fails at its programs that burst and fork |
 | [1201](bug-1201-a-stranded-scan-stops-other-jobs.md) | partly fixed | One job's reads of unreachable pages stop every job's paging |
 | [1247](bug-1247-one-read-into-huge-pages.md) | open | On cgroup v2, large reads into huge pages take a job far past its limit |
-| [1253](bug-1253-repair-stays-past-the-borrow-limit.md) | partly fixed | A repair onto larger slabs stays past the borrow limit |
-| [1261](bug-1261-holder-returns-with-another-slab-size.md) | partly fixed | A holder that returns with another slab size is not repaired |
 | [1300](bug-1300-spreading-takes-the-room-for-page-outs.md) | open | Spreading takes the only room that page-outs could use |
 | [1331](bug-1331-a-stalling-donor-slows-reads.md) | open | On a busy host, a donor that stalls slows reads more than promised |
 | [1332](bug-1332-reads-leave-the-rack.md) | open | Under the swap engine, more reads can leave the rack than promised |
@@ -116,6 +112,17 @@ Only the kernel could end these, or they touch only modelled hosts. [The limits]
 | [1350](bug-1350-unread-sockets-get-a-server-killed.md) | fixed | On cgroup v2, a server whose unread sockets fill its limit is killed |
 | [1400](bug-1400-a-program-reads-eight-times-its-limit.md) | fixed | Under `attach_under` a program read eight times its limit |
 | [1401](bug-1400-a-program-reads-eight-times-its-limit.md) | the kernel's | The kernel may kill a container that reaches its limit before the adviser has looked |
+
+## Ended with the tiers
+
+The reserve and one slab size [replaced](tiers.md) the code that had them.
+
+| | what first showed |
+|---|---|
+| [842](bug-842-copies-blocked-the-way-back.md) | One donor's pause stopped a 4+2 volume's writes for good |
+| [1150](bug-1150-two-stripes-held-each-others-room.md) | Two degraded stripes held the room for each other's repair |
+| [1253](bug-1253-repair-stays-past-the-borrow-limit.md) | A repair onto larger slabs stays past the borrow limit |
+| [1261](bug-1261-holder-returns-with-another-slab-size.md) | A holder that returns with another slab size is not repaired |
 
 ## Ended by removal
 

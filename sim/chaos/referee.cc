@@ -159,26 +159,30 @@ bool Referee::is_crowded(const StripePlacement& stripe) const {
          std::ranges::any_of(stripe.donors, fills_its_rack);
 }
 
+// Copies need one slab in a rack that they lack. A code moves to a whole new stripe.
 bool Referee::has_room_to_spread(const Resident& container, const StripePlacement& stripe) const {
-  // Copies that stand in for a code leave each donor its last slab.
-  const uint64_t slabs = stripe.shape == container.protection() ? 1 : 2;
-  return std::ranges::any_of(cluster_.hosts(), [&](const Host& host) {
-    const auto is_in_its_rack = [&](const Address& donor) {
-      return cluster_.host_at(donor).rack == host.rack;
-    };
-    if (&host == &container.host || !host.donor || &host == unusable_ ||
-        std::ranges::any_of(stripe.donors, is_in_its_rack)) {
-      return false;
+  std::set<size_t> racks_with_room;
+  for (const Host& host : cluster_.hosts()) {
+    if (&host == &container.host || !host.donor || &host == unusable_) {
+      continue;
     }
     const DonorStats stats = host.donor->stats();
     const uint64_t slab = host.options.slab_size;
     // The fair share may keep a sixteenth for another container.
     const uint64_t for_others =
         cluster_.running().size() > 1 ? round_up(stats.offer_bytes / 16 + 1, slab) : 0;
-    return stats.lent_bytes + slabs * slab + for_others +
-               host.options.reserve_of(stats.offer_bytes) <=
-           stats.offer_bytes;
-  });
+    if (stats.lent_bytes + slab + for_others + host.options.reserve_of(stats.offer_bytes) <=
+        stats.offer_bytes) {
+      racks_with_room.insert(host.rack);
+    }
+  }
+  if (stripe.shape.is_coded()) {
+    return racks_with_room.size() >= stripe.shape.width();
+  }
+  for (const Address& donor : stripe.donors) {
+    racks_with_room.erase(cluster_.host_at(donor).rack);
+  }
+  return !racks_with_room.empty();
 }
 
 bool Referee::is_as_whole_as_can_be(const Resident& container) const {

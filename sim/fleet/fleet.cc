@@ -37,6 +37,7 @@ Cluster::Options cluster_for(const FleetOptions& options) {
   donor.slab_size = scaled_down(donor.slab_size);
   donor.save_size = scaled_down(donor.save_size);
   donor.parking_window = scaled_down(donor.parking_window);
+  donor.repair_rate = scaled_down(donor.repair_rate);
   donor.unsaved_limit = scaled_down(options.unsaved_limit);
   donor.has_disk = scaled_down(options.donor_disk_rate) != 0;
   return {options.hosts, options.racks, kMaxDriftPpm, donor, options.zones};

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kCalmTime = 4s;
 // An idle volume pings every 2 s, and gives a silent donor 3 s more.
 constexpr Duration kTimeToNotice = 6s;
+constexpr Duration kTimeToHear = 1ms;
 constexpr Duration kLongestRepair = 5min;
 constexpr Duration kReclaimPromise = 2s;
 constexpr double kTenth = 0.1;
@@ -59,7 +60,12 @@ Figures control_traffic(Fleet& fleet, Duration period) {
 
 // Pages that are known to be lost stay degraded, and are not waited for.
 Figures await_repair(Fleet& fleet, Instant struck) {
-  Fleet::Totals worst;
+  uint64_t degraded_bytes = 0;  // A repair may be over before the first step is.
+  fleet.world().run_for(kTimeToHear);
+  for (const Resident* container : fleet.cluster().running()) {
+    degraded_bytes += container->volume().stats().degraded_bytes;
+  }
+  Fleet::Totals worst = {.degraded_bytes = degraded_bytes};
   Instant whole_since = struck;
   Instant mostly_whole_since = struck;
   const World& world = fleet.world();

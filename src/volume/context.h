@@ -86,7 +86,6 @@ class Context {
   Racks racks{options};
   DonorSpeed::Others speeds;
   VolumeStats totals;
-  uint64_t hosts_slab_size = options.slab_size;
 
   bool changed = false;
   bool donors_changed = false;

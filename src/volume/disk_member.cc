@@ -10,12 +10,13 @@ constexpr Duration kDiskStallsAfter = 1s;
 
 }  // namespace
 
-Result<std::unique_ptr<DiskMember>> DiskMember::allocate(Context& context, uint64_t size) {
+Result<std::unique_ptr<DiskMember>> DiskMember::allocate(Context& context) {
   if (context.disk_is_loading) {
     return failure("it is still being read");
   }
   SlabIds::Held id = context.slab_ids.take_next();
-  TRY_ASSIGN(auto disk, context.env.disk.allocate_lasting(size, bytes_of(id.get())));
+  TRY_ASSIGN(auto disk,
+             context.env.disk.allocate_lasting(context.options.slab_size, bytes_of(id.get())));
   return std::make_unique<DiskMember>(context, std::move(id), std::move(disk));
 }
 

@@ -12,7 +12,7 @@ namespace spillway {
 class DiskMember final : public Member {
  public:
   // A new slab, labelled with its id. Fails as Disk::allocate() does.
-  static Result<std::unique_ptr<DiskMember>> allocate(Context& context, uint64_t size);
+  static Result<std::unique_ptr<DiskMember>> allocate(Context& context);
 
   // Without `disk`, it waits for the slab that an earlier process has left.
   DiskMember(Context& context, SlabIds::Held id, std::unique_ptr<DiskSlab> disk);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/peer_messages.h"
+
 namespace spillway {
 namespace {
 
@@ -35,10 +37,7 @@ void DonorLink::request(Header header, Bytes body, std::span<const iovec> payloa
     excused_ = true;
     tick_timer_->set_no_later_than(last_sent_ + kTick);
   }
-  header.request = ++last_request_id_;
-  const size_t size = call_->send(header, body, payload, handover);
-  flush_timer_->set_soon();
-  context_.totals.sent_bytes += size;
+  const size_t size = send(header, body, payload, handover);
   speed_.note_write_sent(header.kind == Kind::kWrite ? size / context_.options.page_size : 0);
   const auto read = header.kind == Kind::kRead ? members_.find(header.slab) : members_.end();
   const bool reads_disk = read != members_.end() && read->second->standing >= Standing::kParked;
@@ -46,17 +45,49 @@ void DonorLink::request(Header header, Bytes body, std::span<const iovec> payloa
                        reply_size, reads_disk, std::move(done)});
 }
 
-void DonorLink::ask_load(Header header, Bytes body, LoadDone done) {
-  request(header, body, {}, 0, [done = std::move(done)](Outcome outcome, Bytes contents) {
-    done(outcome, decode<Load>(contents).value_or(Load{}));
-  });
+size_t DonorLink::send(Header& header, Bytes body, std::span<const iovec> payload,
+                       Handover handover) {
+  header.request = ++last_request_id_;
+  const size_t size = call_->send(header, body, payload, handover);
+  flush_timer_->set_soon();
+  context_.totals.sent_bytes += size;
+  return size;
+}
+
+void DonorLink::order_fetch(SlabId slab, Bytes order, Member::Done done) {
+  CHECK(is_up());
+  Header header{.kind = Kind::kFetch, .slab = slab};
+  send(header, order, {}, Handover::kCopy);
+  fetches_.emplace(header.request, std::move(done));
 }
 
 void DonorLink::name_agent(SlabId slab) {
-  if (call_->can_fetch() && context_.options.agent.port != 0) {
+  if (can_fetch() && context_.options.agent.port != 0) {
     request({.kind = Kind::kCharter, .slab = slab},
             Charter{context_.charter_terms(slab)}.to_bytes(), {}, 0, [](Outcome, Bytes) {});
   }
+}
+
+void DonorLink::mark_checked(SlabId slab) {
+  if (can_fetch()) {
+    request({.kind = Kind::kMark, .slab = slab}, bytes_of(Mark::kChecked), {}, 0,
+            [](Outcome, Bytes) {});
+  }
+}
+
+const Token& DonorLink::public_token() {
+  if (!public_token_) {
+    public_token_ = public_token_for(context_.credential, address_);
+  }
+  return *public_token_;
+}
+
+void DonorLink::ask_load(Header header, Bytes body, LoadDone done) {
+  request(header, body, {}, 0, [this, done = std::move(done)](Outcome outcome, Bytes contents) {
+    const Load load = decode<Load>(contents).value_or(Load{});
+    last_room_ = load.room;
+    done(outcome, load);
+  });
 }
 
 Reach DonorLink::reach() const {
@@ -207,8 +238,8 @@ void DonorLink::release(Member& member) {
     return;
   }
   last_used_ = context_.now();
+  last_room_ += member.size();
   member.standing = Standing::kGone;
-  gave_last_slab_to_code = false;
   if (member.can_ask()) {
     send_release(member.slab());
   } else {
@@ -325,6 +356,12 @@ size_t DonorLink::on_payload(const Header& reply) {
 }
 
 Status DonorLink::on_reply(const Header& reply, Bytes body) {
+  if (const auto fetch = fetches_.extract(reply.request)) {
+    context_.totals.received_bytes += Channel::frame_size(reply);
+    last_fetched_at_ = reply.outcome == Outcome::kOk ? context_.now() : last_fetched_at_;
+    fetch.mapped()(reply.outcome, body);
+    return {};
+  }
   const auto request = find_request(reply.request);
   if (request == requests_.end() || body.size() > sizeof(Load) ||
       (reply.outcome == Outcome::kOk && reply.payload_size != request->reply_size) ||
@@ -401,10 +438,16 @@ void DonorLink::finish(const Header& reply, Bytes contents) {
 
 void DonorLink::apply(SlabReport report) {
   const auto found = members_.find(report.slab);
-  if (found == members_.end() || found->second->standing == report.standing) {
+  if (found == members_.end()) {
     return;
   }
   Member& member = *found->second;
+  if ((report.traits & kTraitSealed) != 0 && !std::exchange(member.is_sealed, true)) {
+    context_.note_change();
+  }
+  if (member.standing == report.standing) {
+    return;
+  }
   member.standing = report.standing;
   member.standing_since = context_.now();
   member.answer = RecallAnswer::kNone;

@@ -37,10 +37,23 @@ class DonorLink final : private Call::Caller {
   void request(Header header, Bytes body, std::span<const iovec> payload, size_t reply_size,
                Member::Done done, Handover handover = Handover::kCopy);
   void ask_load(Header header, Bytes body, LoadDone done);
+  // As it last gave it, with what has been released since.
+  uint64_t last_room() const { return last_room_; }
+  // Whether it copies slabs to and from other donors. It must be up.
+  bool can_fetch() const { return call_->can_fetch(); }
+  // As a request, but its answer may take long, and the donor is not judged by that.
+  void order_fetch(SlabId slab, Bytes order, Member::Done done);
+  Instant last_fetched_at() const { return last_fetched_at_; }
   // Gives the slab a charter without hosts, by which the donor can ask after a silent volume.
   void name_agent(SlabId slab);
+  // Every live page there has been found right, so other donors may rely on it.
+  void mark_checked(SlabId slab);
+  // What other donors call this volume there.
+  const Token& public_token();
 
   Reach reach() const;
+  // An agent that is started again at once still has its slabs, and they need no repair.
+  bool may_be_restarting() const { return refused_ && silence_ < context_.options.repair_after; }
   // How long the donor has owed an answer and said nothing, not counting this process's pauses.
   Duration silence() const { return silence_; }
   // Whether a read with no other way should still wait for a refusal to end. The grace runs from
@@ -101,9 +114,6 @@ class DonorLink final : private Call::Caller {
   // Whether nothing is lost by destroying the link, if nobody refers to it.
   bool is_dispensable() const;
 
-  // For Recoding. It ends with the next release.
-  bool gave_last_slab_to_code = false;
-
  private:
   // Silence grows by one tick each time the timer fires, however late. So a borrower that was
   // itself paused or starved does not wake to find that all its donors are dead.
@@ -142,6 +152,7 @@ class DonorLink final : private Call::Caller {
   void tick();
   void ping();
   void probe();
+  size_t send(Header& header, Bytes body, std::span<const iovec> payload, Handover handover);
   void send_release(SlabId slab);
   void note_change();
   void note_heard();
@@ -168,18 +179,22 @@ class DonorLink final : private Call::Caller {
   Address address_;
   Site site_;
   PublicKey host_key_{};  // Known only once the donor is asked for a lease.
+  std::optional<Token> public_token_;
   std::map<SlabId, Member*> members_;
   std::map<SlabId, Displaced> displaced_;  // Not among those.
   bool is_recorded_ = false;
   bool has_leased_ = false;
   bool owes_releases_ = false;
   Instant last_used_;
+  uint64_t last_room_ = 0;
+  Instant last_fetched_at_{};
 
   std::unique_ptr<Call> call_;
   Suite suite_ = Suite::kStandard;  // In which its members were leased.
   uint32_t last_request_id_ = 0;
   uint64_t ticks_ = 0;
   std::deque<Request> requests_;
+  std::map<uint32_t, Member::Done> fetches_;  // Not among those.
   unsigned overdue_calls_ = 0;  // Ended for an overdue request, since the donor last owed nothing.
   DelayLine held_;
   Buffer payload_;

@@ -84,6 +84,9 @@ void DonorLink::disconnect() {
   for (const Request& request : std::exchange(requests_, {})) {
     request.done(Outcome::kUnanswered, {});
   }
+  for (const auto& [id, done] : std::exchange(fetches_, {})) {
+    done(Outcome::kUnanswered, {});
+  }
   note_change();
   const Instant now = context_.now();
   reconnect_at_ = now + kTick * std::min(failed_calls_++, kLongestBackoff);
@@ -130,6 +133,7 @@ void DonorLink::tick() {
   note_slow_progress();
   if (!std::exchange(excused_, false) && (!is_up() || !requests_.empty())) {
     const Reach before = reach();
+    const bool was_restarting = may_be_restarting();
     silence_ += kTick;
     call_silence_ += kTick;
     if (awaited_for_) {
@@ -143,7 +147,7 @@ void DonorLink::tick() {
       spdlog::warn("{} is silent; protecting its pages elsewhere. Check that host and the network",
                    describe());
     }
-    context_.changed |= reach() != before;
+    context_.changed |= reach() != before || may_be_restarting() != was_restarting;
     context_.wake();
   }
   const Instant now = context_.now();

@@ -8,8 +8,8 @@ namespace {
 constexpr Duration kFirstVisitAfter = 8s;
 constexpr Duration kLongestTimeBetweenVisits = 5min;
 constexpr Duration kRememberFormerDonors = 7 * 24h;
-constexpr Duration kZoneSearchInterval = 2s;
-constexpr size_t kUnheardHostsAtOnce = 4;
+constexpr Duration kPlaceSearchInterval = 2s;
+constexpr size_t kHostsAtOnce = 4;  // Of those that have been heard, and as many of the others.
 
 }  // namespace
 
@@ -62,24 +62,24 @@ void DonorLinks::revisit_former_donors() {
   context_.wake_by(next_visit_);
 }
 
-// One that has been heard is called too, since a host can be given another zone.
-void DonorLinks::look_for_other_zones() {
+// One that has been heard is called too, since a host can be given another rack or zone.
+void DonorLinks::look_for_other_places() {
   const Racks& racks = context_.racks;
-  if (!racks.lacks_other_zones() || context_.now() < next_zone_search_) {
+  if (!(racks.lacks_other_zones() || racks.count() < racks.protection().width()) ||
+      context_.now() < next_search_) {
     return;
   }
-  next_zone_search_ = context_.now() + kZoneSearchInterval;
+  next_search_ = context_.now() + kPlaceSearchInterval;
   const std::vector<Candidate>& list = *context_.options.candidates;
   const size_t first = list.empty() ? 0 : context_.env.random.below(list.size());
   size_t unheard = 0;
-  bool has_called_one_again = false;
+  size_t heard = 0;
   for (size_t i = 0; i < list.size(); ++i) {
     const Address& address = list[(first + i) % list.size()].address;
     if (links_.contains(address) || racks.is_own(address)) {
       continue;
     }
-    if (racks.knows_zone_of(address) ? !std::exchange(has_called_one_again, true)
-                                     : unheard++ < kUnheardHostsAtOnce) {
+    if ((racks.knows_zone_of(address) ? heard : unheard)++ < kHostsAtOnce) {
       open(address);
     }
   }

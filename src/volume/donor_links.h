@@ -38,8 +38,9 @@ class DonorLinks {
   // A donor's disk may bring back slabs that were released, after a fault or from a backup. So each
   // former donor is called again, ever more seldom, and its welcome has them released anew.
   void revisit_former_donors();
-  // Only a welcome names a zone, and a volume that is not written to calls nobody for room.
-  void look_for_other_zones();
+  // While it knows too few racks or zones. Only a welcome says where a host is, and a volume that
+  // is not written to calls nobody for room.
+  void look_for_other_places();
 
   // Asks each donor that holds slabs to answer, unless it has since `time`. True if none is left to
   // wait for, which one is not after `patience` of silence.
@@ -91,7 +92,7 @@ class DonorLinks {
   Context& context_;
   std::map<Address, std::shared_ptr<DonorLink>> links_;
   std::map<Address, FormerDonor> former_donors_;
-  Instant next_zone_search_{};
+  Instant next_search_{};
   Instant next_visit_ = Instant::max();
 };
 

@@ -20,12 +20,12 @@ bool is_roomy(const Stripe& stripe) {
   return stripe.offered_pages * kRoomyFraction >= stripe.capacity();
 }
 
-// The best grade; then the quick; then the fullest that is roomy, so that sparse stripes can drain
+// The best tier; then the quick; then the fullest that is roomy, so that sparse stripes can drain
 // by themselves.
 auto appeal_of(const Stripe& stripe) {
   const int64_t free = stripe.offered_pages;
   const bool roomy = is_roomy(stripe);
-  return std::tuple(stripe.grade(), !stripe.slow, roomy, roomy ? -free : free);
+  return std::tuple(stripe.tier, !stripe.slow, roomy, roomy ? -free : free);
 }
 
 uint32_t repairable_pages_of(const Stripe& stripe) {
@@ -86,7 +86,7 @@ void Layout::vacate(std::optional<Place> place) {
   recount(stripe);
 }
 
-uint64_t Layout::room(Grade floor) const {
+uint64_t Layout::room(Tier floor) const {
   return std::accumulate(room_.begin() + static_cast<ptrdiff_t>(floor), room_.end(), uint64_t{0});
 }
 
@@ -102,19 +102,18 @@ uint64_t Layout::holes_being_filled() const {
   return current_ != nullptr && !is_roomy(*current_) ? current_->offered_pages : 0;
 }
 
-void Layout::set_lowest_open_grade(Grade grade) {
-  if (std::exchange(lowest_open_grade_, grade) != grade) {
+void Layout::set_lowest_open_tier(Tier tier) {
+  if (std::exchange(lowest_open_tier_, tier) != tier) {
     for_each_stripe([this](Stripe& stripe) { recount(stripe); });
   }
 }
 
-Stripe* Layout::pick(Grade floor) {
+Stripe* Layout::pick(Tier floor) {
   if (room(floor) == 0) {
     return nullptr;
   }
   const auto is_best = [this](const Stripe& stripe) {
-    return stripe.offered_pages > 0 &&
-           room(stripe.grade()) == room_[static_cast<size_t>(stripe.grade())];
+    return stripe.offered_pages > 0 && room(stripe.tier) == room_[static_cast<size_t>(stripe.tier)];
   };
   if (current_ == nullptr || !is_best(*current_)) {
     current_ = nullptr;
@@ -128,14 +127,14 @@ Stripe* Layout::pick(Grade floor) {
   return current_;
 }
 
-Stripe* Layout::pick_for_page_out(Grade floor) {
+Stripe* Layout::pick_for_page_out(Tier floor) {
   if (!has_reservations_) {
     Stripe* const stripe = pick(floor);
     return stripe != nullptr && rows_for_page_outs(*stripe) > 0 ? stripe : nullptr;
   }
   Stripe* best = nullptr;
   for_each_stripe([&](Stripe& stripe) {
-    if (stripe.offered_pages > 0 && stripe.grade() >= floor && !stripe.only_for_moves &&
+    if (stripe.offered_pages > 0 && stripe.tier >= floor && !stripe.only_for_moves &&
         rows_for_page_outs(stripe) > 0 &&
         (best == nullptr || appeal_of(stripe) > appeal_of(*best))) {
       best = &stripe;
@@ -150,7 +149,7 @@ uint32_t Layout::packers_pages() const {
 }
 
 uint64_t Layout::room_for_moves_from(const Stripe& source) const {
-  const uint64_t all = room(kAnyGrade);
+  const uint64_t all = room(kAnyTier);
   if (source.live_pages() <= all) {
     return all;
   }
@@ -160,8 +159,7 @@ uint64_t Layout::room_for_moves_from(const Stripe& source) const {
 }
 
 uint64_t Layout::rows_to_spare(const Stripe& stripe) const {
-  const uint32_t kept = packers_pages() + (pledge_ != nullptr ? pledge_->live_pages() : 0);
-  return minus_or_zero(room(kAnyGrade), kept) / stripe.shape().data;
+  return minus_or_zero(room(kAnyTier), packers_pages()) / stripe.shape().data;
 }
 
 uint64_t Layout::rows_for_page_outs(const Stripe& stripe) const {
@@ -177,36 +175,14 @@ void Layout::end_reservations() {
   for_each_stripe([](Stripe& stripe) { stripe.only_for_moves = false; });
 }
 
-// A slab that is gone may turn up after a revival, and would lack the new rows.
-void Layout::set_merger(Merger merger) {
-  merger_ = merger;
-  if (Stripe* const target = merger.target) {
-    for (const unsigned i : SetBits(target->members_gone_for_good())) {
-      target->member(i).damaged = target->member(i).may_be_stale = true;
-    }
-    target->record_damage();
-  }
-}
-
-Stripe* Layout::merge_target_for(const Stripe& source) const {
-  Stripe* const target = &source == merger_.source ? merger_.target : nullptr;
-  return target != nullptr && context_.is_pool_full && target != frozen_ &&
-                 target->free_pages() > 0 && target->can_take_in(source) &&
-                 target->members_written_off() == target->members_gone_for_good()
-             ? target
-             : nullptr;
-}
-
-uint64_t Layout::leased_bytes_to_replace(Grade floor) const {
+uint64_t Layout::leased_bytes_to_replace(Tier floor) const {
   const auto is_leaving = [](Member& one) { return one.standing == Standing::kLeaving; };
-  const auto is_uncoded = [](const Stripe* one) { return one && one->grade() == Grade::kUncoded; };
   uint64_t bytes = 0;
   for_each_stripe([&](const Stripe& stripe) {
     // One coded stripe empties several of copies, which may be far past the limit.
-    const bool is_spreading = (&stripe == source_ && stripe.has_all_spares_in_one_rack()) ||
-                              (is_uncoded(source_) && is_uncoded(&stripe));
     const bool goes = stripe.is_degraded() || stripe.members_where(is_leaving) != 0 ||
-                      (stripe.grade() < floor && is_spreading);
+                      (stripe.tier == Tier::kSaved && floor == Tier::kMemory) ||
+                      (&stripe == source_ && stripe.is_sealed());
     bytes += goes ? stripe.leased_bytes() : 0;
   });
   return bytes;
@@ -236,12 +212,10 @@ void Layout::set_source(Stripe* stripe, bool takes_writes) {
   }
 }
 
-void Layout::set_frozen(Stripe* stripe) {
-  for (Stripe* affected : {std::exchange(frozen_, stripe), stripe}) {
-    if (affected != nullptr) {
-      recount(*affected);
-    }
-  }
+void Layout::set_frozen(Stripe& stripe, bool is_frozen) {
+  stripe.is_frozen = is_frozen;
+  stripe.times_frozen += is_frozen ? 1 : 0;
+  recount(stripe);
 }
 
 void Layout::free_if_empty(Stripe& stripe) {
@@ -254,16 +228,11 @@ bool Layout::can_add() const {
   return !unused_indexes_.empty() || (stripes_.size() + 1) * stripe_capacity_ <= kPlaces;
 }
 
-bool Layout::is_short_of_stripes() const {
-  return (stripes_.size() - unused_indexes_.size()) * stripe_capacity_ > kPlaces / 8 * 7;
-}
-
-Stripe* Layout::add(Protection shape, Grade grade, Stripe::Members members) {
+Stripe* Layout::add(Protection shape, Stripe::Members members) {
   CHECK(can_add());
   const uint32_t index = unused_indexes_.empty() ? stripes_.size() : unused_indexes_.back();
-  StripeDescription description{index, rows_, shape, grade};
+  StripeDescription description{index, rows_, shape};
   for (const auto& member : members) {
-    description.rows = std::min<uint64_t>(description.rows, member->size() / page_size_);
     description.members.push_back(description_of(*member));
   }
   Result<StripeRecord> record = context_.state.add_stripe(description);
@@ -278,21 +247,19 @@ Stripe* Layout::add(Protection shape, Grade grade, Stripe::Members members) {
   return &insert(*std::move(record), std::move(members));
 }
 
-bool Layout::replace_members(Stripe& stripe, Newcomers& newcomers) {
-  CHECK(&stripe == frozen_);
+bool Layout::replace_member(Stripe& stripe, unsigned seat, std::unique_ptr<Member>& heir) {
+  CHECK(stripe.is_frozen);
   StripeDescription description = stripe.record().description();
-  description.grade = stripe.grade_with(newcomers);
-  for (const auto& [i, newcomer] : newcomers) {
-    description.members[i] = description_of(*newcomer);
-  }
+  description.members[seat] = description_of(*heir);
   Result<StripeRecord> record = context_.state.rewrite_stripe(stripe.record(), description);
   if (!record) {
     spdlog::error("{}: a new slab cannot be recorded: {}", context_.options.name,
                   record.error().message);
     return false;
   }
-  stripe.swap_members(newcomers, *record);
+  stripe.swap_member(seat, heir, *record);
   index_cells(stripe);  // Before the old record goes.
+  classify(stripe);
   return true;
 }
 
@@ -332,43 +299,41 @@ Stripe& Layout::insert(StripeRecord record, Stripe::Members members) {
   stripes_.resize(std::max<size_t>(stripes_.size(), index + 1));
   stripes_[index] = std::make_unique<Stripe>(std::move(record), std::move(members));
   index_cells(*stripes_[index]);
-  note_disks(*stripes_[index]);
+  classify(*stripes_[index]);
   recount(*stripes_[index]);
   if (current_ != nullptr && current_->slow) {
     current_ = nullptr;
   }
   newest_ = stripes_[index].get();
-  ++stripes_ever_added_;
+  newest_->key = {index, ++stripes_ever_added_};
   context_.wake();
   return *newest_;
 }
 
 void Layout::review() {
-  if (pledge_ != nullptr &&
-      (!pledge_->is_degraded() || pledge_->margin() <= 0 || pledge_->unreadable_pages() != 0)) {
-    pledge_ = nullptr;
-  }
-  pages_to_repair_ = endangered_pages_ = 0;
   for_each_stripe([this](Stripe& stripe) {
     stripe.record_damage();
     stripe.forget_overdue_if_all_are_back();
-    stripe.exposed =
-        (context_.racks.suffice() && stripe.depends_on_one_rack()) || stripe.depends_on_one_zone();
-    if (stripe.grade() == Grade::kWhole && stripe.members_that_share_a_rack() != 0) {
-      set_offer(stripe, 0);  // A donor has come back in another rack.
-      stripe.grade_as_crowded();
-    }
-    note_disks(stripe);
+    classify(stripe);
     recount(stripe);
-    const uint32_t to_repair = repairable_pages_of(stripe);
-    pages_to_repair_ += to_repair;
-    endangered_pages_ += to_repair != 0 && is_endangered(stripe) ? to_repair : 0;
     const auto is_unfit = [](const Member& member) {
       return member.standing != Standing::kLent || member.is_impaired();
     };
     if (stripe.exposed || stripe.members_where(is_unfit) != 0) {
       free_if_empty(stripe);
     }
+  });
+}
+
+void Layout::count_repairs(const std::function<bool(const Stripe&)>& can_refill) {
+  pages_to_repair_ = pages_awaiting_heirs_ = pages_awaiting_stripes_ = 0;
+  for_each_stripe([&](Stripe& stripe) {
+    const uint32_t to_repair = stripe.is_frozen ? 0 : repairable_pages_of(stripe);
+    const uint32_t endangered = to_repair != 0 && is_endangered(stripe) ? to_repair : 0;
+    stripe.pages_awaiting_heir = endangered != 0 && can_refill(stripe) ? endangered : 0;
+    pages_to_repair_ += to_repair;
+    pages_awaiting_heirs_ += stripe.pages_awaiting_heir;
+    pages_awaiting_stripes_ += endangered - stripe.pages_awaiting_heir;
   });
 }
 
@@ -379,7 +344,7 @@ void Layout::free_idle(uint64_t reserve) {
       return;
     }
     const bool is_reserve =
-        stripe.offered_pages > 0 && room(stripe.grade()) - stripe.offered_pages < reserve;
+        stripe.offered_pages > 0 && room(stripe.tier) - stripe.offered_pages < reserve;
     if (stripe.idle_ticks++ > 0 && !is_reserve) {
       free(stripe);
     }
@@ -387,20 +352,27 @@ void Layout::free_idle(uint64_t reserve) {
 }
 
 void Layout::recount(Stripe& stripe) {
-  const bool open = (&stripe != source_ || source_takes_writes_) && &stripe != frozen_ &&
-                    stripe.grade() >= lowest_open_grade_;
-  set_offer(stripe, open && stripe.is_sound() ? stripe.free_pages() : 0);
+  const bool open = (&stripe != source_ || source_takes_writes_) && !stripe.is_frozen &&
+                    stripe.tier >= lowest_open_tier_;
+  set_offer(stripe, open && stripe.is_sound() && !stripe.is_sealed() ? stripe.free_pages() : 0);
 }
 
 void Layout::set_offer(Stripe& stripe, uint32_t pages) {
-  uint64_t& room = room_[static_cast<size_t>(stripe.grade())];
+  uint64_t& room = room_[static_cast<size_t>(stripe.tier)];
   roomy_pages_[stripe.slow] -= is_roomy(stripe) ? stripe.offered_pages : 0;
   room = room + pages - std::exchange(stripe.offered_pages, pages);
   roomy_pages_[stripe.slow] += is_roomy(stripe) ? pages : 0;
 }
 
 // Call recount() afterwards.
-void Layout::note_disks(Stripe& stripe) {
+void Layout::classify(Stripe& stripe) {
+  stripe.exposed =
+      (context_.racks.suffice() && stripe.depends_on_one_rack()) || stripe.depends_on_one_zone();
+  const Tier tier = tier_of(stripe.shape(), stripe.sites(), context_.racks);
+  if (stripe.tier != tier) {
+    set_offer(stripe, 0);
+    stripe.tier = tier;
+  }
   if (stripe.slow != stripe.has_slow_donor()) {
     set_offer(stripe, 0);
     stripe.slow = !stripe.slow;
@@ -411,8 +383,7 @@ void Layout::note_disks(Stripe& stripe) {
 void Layout::free(Stripe& stripe) {
   CHECK(stripe.is_empty() && &stripe != source_);
   set_offer(stripe, 0);
-  for (Stripe** special :
-       {&current_, &newest_, &pledge_, &frozen_, &merger_.source, &merger_.target}) {
+  for (Stripe** special : {&current_, &newest_}) {
     *special = *special == &stripe ? nullptr : *special;
   }
   context_.state.remove_stripe(stripe.index());  // Before its slabs go.
@@ -438,7 +409,9 @@ void Layout::add_to(VolumeStats& stats, Instant confirmed_since) const {
         context_.racks.may_be_one_for_each() && stripe.has_all_spares_in_one_rack();
     stats.degraded_bytes += !has_every_copy || is_crowded ? bytes : 0;
     stats.crowded_bytes += has_every_copy && is_crowded ? bytes : 0;
-    stats.makeshift_bytes += stripe.grade() != Grade::kWhole ? bytes : 0;
+    const bool is_makeshift =
+        stripe.tier != Tier::kMemory || stripe.members_that_share_a_rack() != 0;
+    stats.makeshift_bytes += is_makeshift ? bytes : 0;
     const uint64_t lost =
         stripe.is_enough(left) ? uint64_t{stripe.unreadable_pages()} * page_size_ : bytes;
     stats.lost_bytes += lost;

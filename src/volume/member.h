@@ -67,7 +67,8 @@ class Member {
   }
 
   Standing standing = Standing::kLent;
-  bool damaged = false;  // It has returned a bad page or failed a request, or is torn.
+  bool damaged = false;    // It has returned a bad page or failed a request, or is torn.
+  bool is_sealed = false;  // Its donor has ended all writes to it, for good.
   // It has been torn, or may have been, so a bad page there is not its holder's fault.
   bool may_be_stale = false;
   // An earlier process heard that it was gone, and its donor has yet to speak to this one.

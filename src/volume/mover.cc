@@ -26,8 +26,6 @@ constexpr double kTolerableWaste = 0.28;
 constexpr uint64_t kOpenStripes = 2;
 constexpr Duration kRefillTime = 3s;
 
-constexpr Grade kAnyCode = Grade::kFewRacks;
-
 constexpr Duration kShortestRest = 50ms;
 constexpr unsigned kMaxRestDoublings = 7;
 
@@ -51,23 +49,33 @@ MemberMask useless_members_of(const Stripe& stripe) {
   return left == 0 || stripe.is_enough(left) ? 0 : left & ~stripe.holders_of_live_pages();
 }
 
+// The next coded stripe needs a slab on nearly every donor, so the fullest must get one back first.
+int64_t least_room_under(const Stripe& stripe) {
+  uint64_t least = INT64_MAX;
+  for (const unsigned i : SetBits(stripe.members_where(std::mem_fn(&Member::link)))) {
+    least = std::min(least, stripe.member(i).link()->last_room());
+  }
+  return static_cast<int64_t>(least);
+}
+
 }  // namespace
 
 Mover::Mover(Context& context, Layout& layout, PageIns& page_ins, PageOuts& page_outs,
-             Placer& placer)
+             Placer& placer, Refills& refills)
     : context_(context),
       layout_(layout),
       page_ins_(page_ins),
       page_outs_(page_outs),
-      placer_(placer) {}
+      placer_(placer),
+      refills_(refills) {}
 
-void Mover::step(bool look_around) {
+void Mover::look(bool look_around) {
   unparking_.step(look_around);
   if (stripes_seen_ != layout_.stripes_ever_added()) {
     stripes_seen_ = layout_.stripes_ever_added();
     look_around |= should_compact(context_.now());
   }
-  if (!job_ && !look_around && choose_at_ == Instant::max()) {
+  if (!look_around && choose_at_ == Instant::max()) {
     return;
   }
   const Instant now = context_.now();
@@ -77,10 +85,15 @@ void Mover::step(bool look_around) {
     begin(choose(now));
     abandon_stalled_moves();
   }
+}
+
+void Mover::step() {
   if (job_) {
-    work(now);
+    work(context_.now());
   }
-  context_.wake_by(choose_at_);
+  if (choose_at_ != Instant::max()) {
+    context_.wake_by(choose_at_);
+  }
 }
 
 // A stripe lasts as long as its lost pages do, and these would only take up their donors' room and
@@ -116,36 +129,45 @@ void Mover::abandon_stalled_moves() {
 
 std::optional<Mover::Job> Mover::choose(Instant now) {
   const bool compact = should_compact(now);
-  const bool spread = context_.racks.are_one_for_each() && placer_.is_at_borrow_limit();
+  const VolumeFacts volume = volume_facts();
   const auto rank = [this](const Job& job) {
     const bool begun = job_ && job_->stripe == job.stripe;
-    // Among repairs the one that makes room comes first, and then the most endangered. Otherwise,
-    // what was begun is finished.
-    return std::tuple(!job.stripe->awaits_stalled_disk(), job.reason,
-                      layout_.merge_target_for(*job.stripe) != nullptr,
-                      job.reason < Reason::kRepair && begun, job.priority,
-                      job.stripe == layout_.pledge(), begun);
+    // A repair that finds no room yields to a move that makes some. Among repairs the most
+    // endangered comes first. Otherwise, what was begun is finished.
+    const bool goes_first =
+        job.reason == Reason::kRescue || (job.regains_room && layout_.pages_to_repair() > 0 &&
+                                          (placer_.is_stuck() || (begun && job_->regains_room)));
+    return std::tuple(!job.stripe->awaits_stalled_disk(), goes_first, job.reason,
+                      job.reason < Reason::kRepair && begun, job.priority, begun);
   };
   std::optional<Job> best;
   uint64_t backlog_pages = 0;
+  is_regaining_room_ = false;
+  refills_.forget_seats();
   layout_.for_each_stripe([&](Stripe& stripe) {
-    if (stripe.live_pages() == 0) {
+    const std::optional<Action> action = action_on(stripe, volume, compact);
+    const bool may_come_back = unparking_.is_worth_waiting_for(stripe);
+    const bool is_refilled = action && !may_come_back && refills_.take(stripe, *action);
+    const std::optional<Job> job =
+        action && !is_refilled ? job_for(stripe, *action, volume) : std::nullopt;
+    if (!job) {
       return;
     }
+    is_regaining_room_ |= job->regains_room;
     if (now < stripe.rest_until) {
       choose_at_ = std::min(choose_at_, stripe.rest_until);
       return;
     }
-    const std::optional<Job> job = job_for(stripe, compact, spread);
-    if (job && job->reason != Reason::kRescue && is_left_behind(stripe)) {
+    if (job->reason != Reason::kRescue && is_left_behind(stripe)) {
       choose_at_ = std::min(choose_at_, now + kShortestRest);
       return;
     }
-    backlog_pages += job ? stripe.live_pages() : 0;
-    if (job && !unparking_.is_worth_waiting_for(stripe) && (!best || rank(*job) > rank(*best))) {
+    backlog_pages += stripe.live_pages();
+    if (!may_come_back && (!best || rank(*job) > rank(*best))) {
       best = job;
     }
   });
+  layout_.count_repairs([this](const Stripe& stripe) { return refills_.can_refill(stripe); });
   pace_.set_backlog(now, backlog_pages * context_.options.page_size);
   return best;
 }
@@ -156,72 +178,74 @@ bool Mover::is_left_behind(const Stripe& stripe) const {
          std::ranges::any_of(moves_, [&](const Move& move) { return move.is_from(stripe); });
 }
 
-std::optional<Mover::Job> Mover::job_for(Stripe& stripe, bool compact, bool spread) const {
+VolumeFacts Mover::volume_facts() const {
+  // A move that has ended the wait of page-outs is seen through.
+  const bool was_starved = job_ && job_->reason == Reason::kCompaction && job_->regains_room;
+  VolumeFacts volume{.is_starved = was_starved || (page_outs_.is_blocked() && placer_.is_stuck()),
+                     .is_at_borrow_limit = placer_.is_at_borrow_limit(),
+                     .is_disks_turn = context_.hurry.is_disks_turn(context_.now())};
+  for (size_t tier = 0; tier < kTiers; ++tier) {
+    volume.may_get[tier] = layout_.room(Tier(tier)) > 0 || !placer_.has_just_failed(Tier(tier));
+  }
+  volume.may_regain_room =
+      !placer_.has_just_failed(Tier::kMemory, /*regaining=*/true) ||
+      (is_regaining_room_ && layout_.room(Tier::kMemory) > context_.options.protection.data);
+  layout_.for_each_stripe([&](const Stripe& stripe) {
+    volume.has_copies_in_place_of_code |= stripe.tier == Tier::kSaved && stripe.live_pages() > 0 &&
+                                          stripe.shape() != context_.options.protection;
+  });
+  return volume;
+}
+
+std::optional<Action> Mover::action_on(const Stripe& stripe, const VolumeFacts& volume,
+                                       bool compact) const {
+  if (stripe.live_pages() == 0) {
+    return std::nullopt;
+  }
+  const std::vector<Holder> holders = stripe.holders(context_.racks);
   const MemberMask readable = stripe.members_where(
       [](const Member& member) { return !member.is_gone() && member.can_ask(); });
-  const int64_t margin = stripe.margin();
-  if (!stripe.is_enough(readable)) {
-    // With too many gone to decode, the pages that lie on the survivors can still be saved.
-    const bool is_wreck = !stripe.is_enough(stripe.members_where(std::not_fn(&Member::is_gone)));
-    return is_wreck && readable != 0 && (readable & stripe.holders_of_live_pages()) != 0
-               ? std::optional(Job{&stripe, Reason::kRepair, kAnyGrade, -margin})
-               : std::nullopt;
-  }
-  // Its donor may be unable to park it.
-  const auto is_awaiting_parking = [](const Member& member) {
-    return member.answer != RecallAnswer::kNone && !member.is_gone();
-  };
-  if (stripe.members_where(is_awaiting_parking) != 0) {
-    return Job{&stripe, Reason::kRescue, kAnyGrade, -margin};
-  }
-  if (stripe.is_degraded()) {
-    return Job{&stripe, Reason::kRepair, kAnyGrade, -margin};
-  }
-  const auto is_possible = [this](Grade floor) {
-    return layout_.room(floor) > 0 || !placer_.has_just_failed(floor);
-  };
-  if (stripe.members_where([](Member& one) { return one.standing == Standing::kLeaving; }) != 0) {
-    // A drain waits for room with every spare, unless the pages could not outlive those who leave.
-    const bool can_wait = stripe.is_enough(
-        stripe.members_where([](Member& one) { return one.standing != Standing::kLeaving; }));
-    const Grade floor = std::min(stripe.grade(), can_wait ? Grade::kPartlyLocal : Grade::kLocal);
-    return is_possible(floor) ? std::optional(Job{&stripe, Reason::kLeaving, floor, 0})
-                              : std::nullopt;
-  }
-  if (const int gain = Recoding::gain_from(stripe); gain > 0 && layout_.room(kAnyCode) > 0) {
-    return Job{&stripe, Reason::kRecoding, kAnyCode, gain};
-  }
-  if (context_.hurry.is_disks_turn(context_.now())) {
-    return std::nullopt;  // What follows can wait, and would compete for the disk.
-  }
-  const auto better = static_cast<Grade>(static_cast<int>(stripe.grade()) + 1);
-  if (stripe.grade() <= Grade::kPartlyLocal && is_possible(better)) {
-    return Job{&stripe, Reason::kOffLocalDisk, better, -static_cast<int>(better)};
-  }
-  if (spread && stripe.has_all_spares_in_one_rack() && is_possible(Grade::kWhole)) {
-    return Job{&stripe, Reason::kSpreading, Grade::kWhole, 0};
-  }
-  if (stripe.grade() == Grade::kUncoded && placer_.is_at_borrow_limit() && is_possible(kAnyCode)) {
-    return Job{&stripe, Reason::kSpreading, kAnyCode, 0};
-  }
   const int64_t waste = int64_t{stripe.capacity()} - stripe.live_pages();
-  const bool fits = layout_.room(stripe.grade()) >= stripe.offered_pages + stripe.live_pages();
-  if (compact && static_cast<double>(waste) > kTolerableWaste * stripe.live_pages() &&
-      !layout_.is_being_filled(stripe) &&
-      (fits || (stripe.shape().is_coded() && is_possible(stripe.grade())))) {
-    return Job{&stripe, Reason::kCompaction, stripe.grade(), waste};
-  }
   const auto stays_slow = [](Member& one) {
     return one.link() && one.link()->speed().stays_slow();
   };
-  if (stripe.slow && stripe.members_where(stays_slow) != 0 && is_possible(stripe.grade()) &&
-      (layout_.quick_room() > 0 || !placer_.has_just_found_none_quick())) {
-    return Job{&stripe, Reason::kSlowDonor, stripe.grade(), 0};
+  const StripeFacts facts{
+      .shape = stripe.shape(),
+      .tier = stripe.tier,
+      .holders = holders,
+      .is_exposed = stripe.exposed,
+      .has_salvage = readable != 0 && !stripe.is_enough(readable) &&
+                     (readable & stripe.holders_of_live_pages()) != 0,
+      .is_sparse = compact && static_cast<double>(waste) > kTolerableWaste * stripe.live_pages() &&
+                   !layout_.is_being_filled(stripe),
+      .has_sealed_holes = stripe.is_sealed() && waste > 0,
+      .fits_elsewhere = layout_.room(stripe.tier) >= stripe.offered_pages + stripe.live_pages(),
+      .should_leave_donor = stripe.slow && stripe.members_where(stays_slow) != 0 &&
+                            (layout_.quick_room() > 0 || !placer_.has_just_found_none_quick())};
+  return action_for(facts, volume);
+}
+
+std::optional<Mover::Job> Mover::job_for(Stripe& stripe, const Action& action,
+                                         const VolumeFacts& volume) {
+  if (action.floor != kAnyTier && action.reason != Reason::kCompaction && !action.regains_room &&
+      !volume.may_get[static_cast<size_t>(action.floor)]) {
+    return std::nullopt;
   }
-  if (stripe.grade() < Grade::kWhole && is_possible(better)) {
-    return Job{&stripe, Reason::kUpgrade, better, -static_cast<int>(better)};
+  switch (action.reason) {
+    case Reason::kRescue:
+    case Reason::kRepair:
+      return Job{action, &stripe, -stripe.margin()};
+    case Reason::kOffLocalDisk:
+      return Job{action, &stripe, -static_cast<int>(stripe.tier)};
+    case Reason::kUpgradeForRoom:
+      return Job{action, &stripe, -least_room_under(stripe)};
+    case Reason::kCompaction:
+      return Job{action, &stripe, stripe.capacity() - stripe.live_pages()};
+    case Reason::kLeaving:
+      return Job{action, &stripe, -int64_t{stripe.live_pages()}};
+    default:
+      return Job{action, &stripe, 0};
   }
-  return std::nullopt;
 }
 
 bool Mover::should_compact(Instant now) {
@@ -256,7 +280,7 @@ void Mover::begin(std::optional<Job> job) {
 // pages are passing the borrow limit must come free.
 void Mover::set_source() {
   const bool stays_open =
-      job_ && job_->seeks_better_grade() && (job_->reason != Reason::kSpreading || cursor_ == 0);
+      job_ && job_->seeks_better_tier() && (!job_->replaces_slabs() || cursor_ == 0);
   layout_.set_source(job_ ? job_->stripe : nullptr, stays_open);
 }
 
@@ -270,8 +294,8 @@ void Mover::work(Instant now) {
   }
   pace_.note_demands(now, std::exchange(context_.pages_demanded, 0));
   const bool paced = job.reason != Reason::kRescue && job.reason != Reason::kCompaction &&
-                     job.reason != Reason::kRecoding;
-  const uint64_t rate = paced_rate(now);
+                     (!job.regains_room || job.has_deadline());
+  const uint64_t rate = pace_.rate(now, context_.options.repair_rate);
   const Window window = paced ? paced_window(now, rate) : Window{kUnpacedMoves, kMaxBatchPages};
   const size_t size = round_down(window.pages_each, size_t{context_.options.protection.data});
 
@@ -293,27 +317,17 @@ void Mover::work(Instant now) {
     const uint64_t bytes = paced ? pages * context_.options.page_size : 0;
     next_move_at_ = std::max(next_move_at_, now - kBurst) + Duration(1s) * bytes / rate;
   }
-  // With a deadline to meet, the next stripe does not wait for the last moves of this one.
-  if (moves_in_flight_ == 0 || (paced && job.has_deadline() && !has_pages_left())) {
+  // With a deadline to meet, the next stripe does not wait for the last moves of this one, unless
+  // it needs this one's slabs.
+  if (moves_in_flight_ == 0 ||
+      (paced && job.has_deadline() && !job.regains_room && !has_pages_left())) {
     end_pass(now);
   }
 }
 
 uint64_t Mover::room_for(const Job& job) const {
-  const Stripe* const partner = layout_.merge_target_for(*job.stripe);
-  return (partner != nullptr ? partner->free_pages() : 0) +
-         std::min({layout_.room(job.floor), layout_.room_for_moves_from(*job.stripe),
+  return std::min({layout_.room(job.floor), layout_.room_for_moves_from(*job.stripe),
                    job.reason == Reason::kSlowDonor ? layout_.quick_room() : UINT64_MAX});
-}
-
-// Without its primary donor a volume reads from several donors, which all fall asleep between
-// faults. That costs a busy program more than repair does, so then repair is best got over with.
-uint64_t Mover::paced_rate(Instant now) const {
-  const Stripe& stripe = *job_->stripe;
-  const bool homeless = !stripe.shape().is_coded() && stripe.member(0).is_impaired();
-  const uint64_t limit = context_.options.repair_rate;
-  return homeless && pace_.demands_are_frequent() ? std::max<uint64_t>(limit, 1)
-                                                  : pace_.rate(now, limit);
 }
 
 // Where donors are distant or wait for their disks, a window made for near and quick ones would set
@@ -337,9 +351,9 @@ Mover::Window Mover::paced_window(Instant now, uint64_t rate) const {
 // A stripe on local disk can have room for long after the donors have too, and is far slower to
 // repair into.
 void Mover::look_beyond_local_disk() {
-  if (layout_.room(Grade::kUncoded) == 0 && layout_.room(kAnyGrade) > 0 &&
-      !placer_.has_just_failed(Grade::kUncoded)) {
-    placer_.want_replacement(Grade::kUncoded);
+  if (layout_.room(Tier::kSaved) == 0 && layout_.room(kAnyTier) > 0 &&
+      !placer_.has_just_failed(Tier::kSaved)) {
+    placer_.want_replacement(Tier::kSaved);
   }
 }
 
@@ -357,19 +371,19 @@ bool Mover::has_pages_left() const {
 }
 
 void Mover::wait_for_room() {
-  if (moves_in_flight_ > 0 && job_->floor != kAnyGrade) {
+  if (moves_in_flight_ > 0 && job_->floor != kAnyTier) {
     return;
   }
   const bool needs_quick =
       job_->reason == Reason::kSlowDonor && layout_.quick_room() <= pages_being_read_;
-  if ((job_->floor != kAnyGrade && placer_.has_just_failed(job_->floor)) ||
+  if ((job_->floor != kAnyTier && placer_.has_just_failed(job_->floor, job_->regains_room)) ||
       (needs_quick && placer_.has_just_found_none_quick())) {
     begin(std::nullopt);
     choose_at_ = context_.now() + kShortestRest;
   } else if (needs_quick) {
     placer_.want_quick();
   } else if (job_->replaces_slabs()) {
-    placer_.want_replacement(job_->floor);
+    placer_.want_replacement(job_->floor, job_->regains_room);
   } else {
     placer_.want(job_->floor);
   }
@@ -394,12 +408,14 @@ size_t Mover::start_move(size_t max_pages) {
 void Mover::end_pass(Instant now) {
   Stripe& stripe = *job_->stripe;
   if (stripe.live_pages() > 0) {
-    stripe.rest_until =
-        now + kShortestRest * bit(std::min(stripe.failed_passes++, kMaxRestDoublings));
+    const unsigned doublings = std::min(stripe.failed_passes++, kMaxRestDoublings);
+    // Or the next stripe would take the last of a reserve, and neither would come free.
+    const bool goes_again = job_->regains_room && doublings == 0;
+    stripe.rest_until = now + kShortestRest * (goes_again ? 0 : 1 << doublings);
   }
   // If the better stripes are old ones, no lease has closed it, and it would take each late write.
-  if (job_->seeks_better_grade() && layout_.room(job_->floor) > 0) {
-    layout_.close_grades_below(job_->floor);
+  if (job_->seeks_better_tier() && layout_.room(job_->floor) > 0) {
+    layout_.close_tiers_below(job_->floor);
   }
   begin(std::nullopt);
   layout_.free_if_empty(stripe);
@@ -456,7 +472,8 @@ void Mover::Move::write(PageMask lost) {
   std::ranges::sort(versions_, {}, &PageOuts::Version::page);  // Runs stay side by side.
   mover_->pages_being_read_ -= size_;
   mover_->page_outs_.submit_move(
-      versions_, job_.floor, job_.replaces_slabs() ? Precedence::kRepair : Precedence::kOrdinary,
+      versions_, job_.floor,
+      job_.restores_protection() ? Precedence::kRepair : Precedence::kOrdinary,
       job_.reason == Reason::kRescue ? PageOuts::Errand::kRescue : PageOuts::Errand::kMove, *this);
   mover_->context_.return_buffer(std::move(data_));
 }

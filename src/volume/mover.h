@@ -3,53 +3,44 @@
 #include <array>
 #include <optional>
 
+#include "volume/action.h"
 #include "volume/pace.h"
 #include "volume/page_ins.h"
 #include "volume/page_outs.h"
 #include "volume/placer.h"
+#include "volume/refills.h"
 #include "volume/unpark_requests.h"
 
 namespace spillway {
 
-// Empties stripes that should not stay, one at a time, by paging their live pages in and out
-// again. Repair, handing on a last copy, leaving a draining or slow donor, coming back from disk
-// and compaction are all this one act; they differ only in how urgent they are. A stripe that is
-// merely parked first gets a chance to come back as it is.
+// Carries out each stripe's action. Unless donors can copy a slab among themselves, it empties the
+// stripe, one at a time, by paging its live pages in and out again. A stripe that is merely parked
+// first gets a chance to come back as it is.
 class Mover {
  public:
-  Mover(Context& context, Layout& layout, PageIns& page_ins, PageOuts& page_outs, Placer& placer);
+  Mover(Context& context, Layout& layout, PageIns& page_ins, PageOuts& page_outs, Placer& placer,
+        Refills& refills);
 
   // `look_around` says that stripes may have come to need moving, or ceased to.
-  void step(bool look_around);
+  void look(bool look_around);
+  void step();
+  // Whether some stripes are being emptied into room that may have come from the donors' reserves.
+  bool is_regaining_room() const { return is_regaining_room_; }
 
  private:
-  // From least to most urgent.
-  enum class Reason {
-    kUpgrade,
-    kSlowDonor,
-    kCompaction,
-    kOffLocalDisk,
-    kRecoding,
-    kSpreading,  // Over racks or into the code, past the borrow limit. Below it, an upgrade.
-    kLeaving,
-    kRepair,
-    kRescue
-  };
+  using Reason = Action::Reason;
 
-  struct Job {
+  struct Job : Action {
     Stripe* stripe;
-    Reason reason;
-    Grade floor;  // For where the pages go.
-    int64_t priority;
+    int64_t priority;  // Among those with its reason.
 
-    // Spreading frees each stripe before it begins the next, so as to stay near the limit.
-    bool has_deadline() const {
-      return reason >= Reason::kOffLocalDisk && reason != Reason::kSpreading;
-    }
-    bool replaces_slabs() const { return reason >= Reason::kSpreading; }
-    bool seeks_better_grade() const {
+    // An upgrade frees each stripe before it begins the next, so as to stay near the limit.
+    bool has_deadline() const { return reason == Reason::kOffLocalDisk || restores_protection(); }
+    bool restores_protection() const { return reason >= Reason::kLeaving; }
+    bool replaces_slabs() const { return reason >= Reason::kUpgradeForRoom || regains_room; }
+    bool seeks_better_tier() const {
       return reason == Reason::kUpgrade || reason == Reason::kOffLocalDisk ||
-             reason == Reason::kSpreading;
+             reason == Reason::kUpgradeForRoom;
     }
   };
 
@@ -86,14 +77,17 @@ class Mover {
   void release_useless_members();
   void abandon_stalled_moves();
   std::optional<Job> choose(Instant now);
-  std::optional<Job> job_for(Stripe& stripe, bool compact, bool spread) const;
+  VolumeFacts volume_facts() const;
+  std::optional<Action> action_on(const Stripe& stripe, const VolumeFacts& volume,
+                                  bool compact) const;
+  static std::optional<Job> job_for(Stripe& stripe, const Action& action,
+                                    const VolumeFacts& volume);
   bool is_left_behind(const Stripe& stripe) const;
   bool should_compact(Instant now);
   void begin(std::optional<Job> job);
   void set_source();
   void work(Instant now);
   uint64_t room_for(const Job& job) const;
-  uint64_t paced_rate(Instant now) const;
   Window paced_window(Instant now, uint64_t rate) const;
   bool has_pages_left() const;
   void wait_for_room();
@@ -107,9 +101,11 @@ class Mover {
   PageIns& page_ins_;
   PageOuts& page_outs_;
   Placer& placer_;
+  Refills& refills_;
   UnparkRequests unparking_{context_, layout_};
 
   std::optional<Job> job_;
+  bool is_regaining_room_ = false;
   Pace pace_;
   uint32_t cursor_ = 0;
   Instant choose_at_ = Instant::max();

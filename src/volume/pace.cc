@@ -1,7 +1,6 @@
 #include "volume/pace.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace spillway {
 namespace {
@@ -11,8 +10,6 @@ constexpr Duration kRepairTime = 8s;
 constexpr Duration kOverdueAfter = 4s;
 constexpr Duration kLastStretch = 500ms;
 constexpr Duration kYield = 500ms;
-constexpr Duration kFrequentGap = 1ms;
-constexpr Duration kFrequentLevel = 100ms;
 constexpr int kMovesRemembered = 4;
 constexpr int kMovesPerUsualTime = 4;  // Half of a full window.
 
@@ -33,13 +30,6 @@ void Pace::set_backlog(Instant now, uint64_t bytes) {
 
 void Pace::note_demands(Instant now, uint64_t pages) {
   yield_until_ = pages > 0 ? now + kYield : yield_until_;
-  const Duration change =
-      static_cast<int64_t>(pages) * kFrequentGap - (now - std::exchange(noted_at_, now));
-  demand_level_ = std::clamp(demand_level_ + change, Duration{}, 2 * kFrequentLevel);
-}
-
-bool Pace::demands_are_frequent() const {
-  return demand_level_ > kFrequentLevel;
 }
 
 void Pace::note_move(Duration duration) {

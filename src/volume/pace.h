@@ -20,8 +20,6 @@ class Pace {
   void note_move(Duration duration);
 
   bool is_yielding(Instant now) const { return now < yield_until_; }
-  // They come so often that one donor would stay awake for them, if it got them all.
-  bool demands_are_frequent() const;
   // So far past the deadline that something other than the rate must be holding it back.
   bool is_overdue(Instant now) const;
   // In bytes a second, never zero.
@@ -33,8 +31,6 @@ class Pace {
   uint64_t backlog_ = 0;
   Instant due_{};
   Instant yield_until_{};
-  Instant noted_at_{};
-  Duration demand_level_{};  // A leaky bucket: each page adds to it, and time drains it.
   std::optional<Duration> quickest_move_;  // Of this backlog.
   Duration usual_move_{};
 };

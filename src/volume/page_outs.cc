@@ -39,7 +39,7 @@ bool PageOuts::submit(std::span<const PageNumber> pages, const std::byte* data, 
     if (caller_batches_ == kMaxCallerBatches) {
       return false;
     }
-    open_ = &batches_.emplace_back(Batch{false, kAnyGrade, take_spare()});
+    open_ = &batches_.emplace_back(Batch{false, kAnyTier, take_spare()});
     ++caller_batches_;
   }
   open_->submissions.push_back({&done, low_bits(open_->count + count) & ~low_bits(open_->count)});
@@ -51,13 +51,13 @@ bool PageOuts::submit(std::span<const PageNumber> pages, const std::byte* data, 
   return true;
 }
 
-void PageOuts::submit_move(std::span<const Version> pages, Grade floor, Precedence precedence,
+void PageOuts::submit_move(std::span<const Version> pages, Tier floor, Precedence precedence,
                            Errand errand, Completion& done) {
   Batch& batch = batches_.emplace_back(Batch{true, floor, take_spare()});
   batch.precedence = precedence;
   batch.can_wait = errand != Errand::kRescue;
   batch.is_packing = errand == Errand::kPacking;
-  batch.wait_until = floor == kAnyGrade ? context_.now() + kMovePatience : Instant();
+  batch.wait_until = floor == kAnyTier ? context_.now() + kMovePatience : Instant();
   for (const Version& version : pages) {
     seal_into(batch, version.page, version.data, version.write_number);
   }
@@ -100,6 +100,7 @@ void PageOuts::collect() {
   }
   const Instant now = context_.now();
   std::erase_if(attempts_, [&](Attempt& attempt) {
+    attempt.failed |= attempt.is_overtaken();
     if (attempt.unanswered != 0) {
       watch(attempt, now);
       return false;
@@ -148,12 +149,7 @@ Stripe* PageOuts::pick_for(const Batch& batch) {
     const bool may_go =
         target == nullptr || batch.is_packing || !entry ||
         layout_.room_for_moves_from(layout_.find(entry->place).stripe) >= target->shape().data;
-    if (may_go && target != nullptr) {
-      return target;
-    }
-    return layout_.pages().is_current(page.number, page.replaces)
-               ? layout_.merge_target_for(layout_.find(entry->place).stripe)
-               : nullptr;
+    return may_go ? target : nullptr;
   }
   const bool is_urgent = context_.hurry.sends_to_disk(context_.now());
   Stripe* const stripe = is_urgent ? urgent_.pick() : nullptr;
@@ -189,7 +185,7 @@ void PageOuts::start_attempt(Batch& batch, Stripe& stripe) {
   Attempt& attempt = attempts_.emplace_back(
       Attempt{&batch, pages, stripe, std::move(rows), context_.now(), patience_for(batch)});
   lay_out(attempt);
-  for (const unsigned member : SetBits(low_bits(stripe.shape().width()) & ~attempt.skipped)) {
+  for (const unsigned member : SetBits(low_bits(stripe.shape().width()))) {
     send(attempt, member);
   }
   context_.wake_by(attempt.sent_at + attempt.patience);
@@ -255,6 +251,9 @@ void PageOuts::send(Attempt& attempt, unsigned member_index) {
 void PageOuts::on_answer(Attempt& attempt, unsigned member_index, Outcome outcome) {
   attempt.unanswered &= ~bit(member_index);
   attempt.failed |= outcome != Outcome::kOk;
+  if (attempt.is_overtaken()) {
+    return context_.wake();  // That member may have been replaced.
+  }
   Member& member = attempt.stripe.member(member_index);
   if (outcome == Outcome::kOk) {
     time_answer(attempt, member);
@@ -263,7 +262,8 @@ void PageOuts::on_answer(Attempt& attempt, unsigned member_index, Outcome outcom
     if (attempt.batch != nullptr) {
       member.link()->note_garbled(Kind::kWrite);
     }
-  } else if (outcome != Outcome::kUnanswered && member.standing == Standing::kLent) {
+  } else if (outcome != Outcome::kUnanswered && member.standing == Standing::kLent &&
+             !member.is_sealed) {
     // A donor gives notice before it has reason to refuse a write.
     member.damaged = true;
     if (DonorLink* link = member.link()) {
@@ -359,7 +359,7 @@ void PageOuts::end(Attempt& attempt) {
   const auto is_lost = [](Member& one) {
     return one.is_gone() || one.may_be_stale || one.reach() == Reach::kSilent;
   };
-  if (attempt.failed || (attempt.stripe.members_where(is_lost) & ~attempt.skipped) != 0) {
+  if (attempt.failed || attempt.stripe.members_where(is_lost) != 0) {
     reroute(attempt);
   } else if (batch != nullptr) {
     const bool is_still_congested = !batch->is_move && !attempt.stripe.slow &&

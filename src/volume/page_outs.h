@@ -32,11 +32,11 @@ class PageOuts {
     const std::byte* data;
   };
   enum class Errand { kMove, kRescue, kPacking };
-  // Rewrites pages to a stripe of grade `floor` or better. A page that has been overwritten or
+  // Rewrites pages to a stripe of tier `floor` or better. A page that has been overwritten or
   // discarded by then is left alone, and so are all for which there is no room. A rescue goes
   // round a late donor as soon as a page-out does, and other moves only after a second.
-  void submit_move(std::span<const Version> pages, Grade floor, Precedence precedence,
-                   Errand errand, Completion& done);
+  void submit_move(std::span<const Version> pages, Tier floor, Precedence precedence, Errand errand,
+                   Completion& done);
 
   void abandon(Completion& done);
 
@@ -68,7 +68,7 @@ class PageOuts {
   // Small submissions that arrive together share a batch, and so their messages.
   struct Batch {
     bool is_move;
-    Grade floor;
+    Tier floor;
     SealedPages sealed;
     std::array<Page, kMaxBatchPages> pages;
     size_t count = 0;
@@ -92,11 +92,14 @@ class PageOuts {
     std::vector<uint32_t> rows;
     Instant sent_at;
     Duration patience;
-    MemberMask skipped = stripe.members_written_off();  // None, but in the target of a merger.
+    unsigned times_frozen = stripe.times_frozen;
     MemberMask unanswered = 0;
     Duration quickest_answer = Duration::max();
     bool failed = false;
     bool rerouted = false;
+
+    // A slab that has been copied since may lack these rows.
+    bool is_overtaken() const { return times_frozen != stripe.times_frozen; }
 
     // Consecutive pages go down a column, so that they are read back from one member.
     Cell cell_of(size_t nth) const {

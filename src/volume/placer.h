@@ -5,31 +5,25 @@
 
 #include "volume/disk_member.h"
 #include "volume/layout.h"
-#include "volume/member_replacer.h"
 #include "volume/plan.h"
-#include "volume/recoding.h"
 
 namespace spillway {
 
 // Adds stripes to the layout, one at a time, for as long as somebody wants one.
 class Placer {
  public:
-  Placer(Context& context, DonorLinks& links, Layout& layout, MemberReplacer& replacer)
-      : context_(context),
-        links_(links),
-        layout_(layout),
-        replacer_(replacer),
-        highest_limit_(links.leased_bytes()) {
+  Placer(Context& context, DonorLinks& links, Layout& layout)
+      : context_(context), links_(links), layout_(layout), highest_limit_(links.leased_bytes()) {
     update_shares();
   }
 
-  // Asks for a stripe of grade `floor` or better. The wish lapses unless it is made again before
+  // Asks for a stripe of tier `floor` or better. The wish lapses unless it is made again before
   // the next step().
-  void want(Grade floor);
-  // The same for a repair, a rescue or a drain. The stripes that those are to empty do not count
-  // against the borrow limit, and a stripe that passes it takes only their pages. So does one that
-  // is leased while donors lack room for the repairs, and that one may come from their reserves.
-  void want_replacement(Grade floor);
+  void want(Tier floor);
+  // The same for a move that frees slabs. The stripes that it is to empty do not count against the
+  // borrow limit, and a stripe that passes it takes only their pages. So does one that may come
+  // from the donors' reserves: while they lack room for the repairs, or if the move `regains_room`.
+  void want_replacement(Tier floor, bool regains_room = false);
   // For a stripe that is merely welcome: it is on donors and no worse than the last, or not at all.
   void want_as_before();
   // For one on donors of which none is slow. Any other wish takes its place.
@@ -50,29 +44,37 @@ class Placer {
     return minus_or_zero(pages, donors_room_) > disk_room_;
   }
 
+  // Finds out how much room local disk has, unless that is known.
+  void try_disk();
+
   // The last search for any stripe at all found none.
   bool is_stuck() const { return stuck_; }
-  bool is_recoding() const { return recoding_.is_under_way(); }
-  // Whether a search for this grade has failed only just now.
-  bool has_just_failed(Grade floor) const;
+  // Whether a search for this tier has failed only just now.
+  bool has_just_failed(Tier floor, bool regaining = false) const {
+    return context_.now() < retry_at(floor, regaining);
+  }
   bool has_just_found_none_quick() const { return context_.now() < quick_retry_at_; }
 
  private:
-  void start(Grade floor, bool replacing);
-  void advance(Grade floor, bool only_quick);
+  // A search without the donors' reserves says nothing of one with them.
+  Instant retry_at(Tier floor, bool regaining) const {
+    return regaining ? regain_retry_at_ : retry_at_[static_cast<size_t>(floor)];
+  }
+  void start(Tier floor, bool replacing, bool regains_room);
+  void advance(Tier floor, bool only_quick);
   bool can_writes_go_on() const;
   bool hopes_for_neighbour(const Plan& plan, Instant now);
   bool may_decide(Instant now);
   bool may_settle() const;
+  bool would_starve_heirs();
   uint64_t bytes_on_disk() const;
-  bool replaces_slabs(Grade floor) const;
+  bool replaces_slabs(Tier floor) const;
   bool claim_leases(const std::vector<Offer*>& donors, bool may_pass_limit) const;
   bool lease_from(const std::vector<Offer*>& donors, bool may_pass_limit);
-  void do_without_a_stripe(Grade floor);
-  bool reserve_disk(const Plan& plan);
-  void carry_out(Plan plan, Grade floor);
+  bool reserve_disk();
+  void carry_out(Plan plan, Tier floor);
   void remember(std::vector<Offer*>& donors);
-  void fail(Grade floor);
+  void fail(Tier floor);
   void note_room(bool is_of_use);
   void end_search();
   void report(const Plan& plan);
@@ -80,35 +82,33 @@ class Placer {
   Context& context_;
   DonorLinks& links_;
   Layout& layout_;
-  MemberReplacer& replacer_;
   PlacementHistory history_;
-  Recoding recoding_{layout_};
 
-  std::optional<Grade> floor_;
-  std::array<Instant, kGrades> retry_at_{};
+  std::optional<Tier> floor_;
+  std::array<Instant, kTiers> retry_at_{};
+  Instant regain_retry_at_{};
   bool only_quick_ = false;
-  std::optional<Grade> replacement_floor_;
+  std::optional<Tier> replacement_floor_;
+  bool would_regain_room_ = false;
   Instant quick_retry_at_{};
   Instant scarce_until_{};
   Instant disk_retry_at_{};
+  Instant disk_tried_until_{};
   std::string disk_problem_;
   uint64_t donors_room_ = UINT64_MAX;  // These two are in pages.
   uint64_t disk_room_ = 0;
   bool stuck_ = false;
-  bool awaits_replacer_ = false;
-  Grade last_grade_ = Grade::kWhole;
+  Tier last_tier_ = Tier::kMemory;
 
   // Of the search at hand.
   std::optional<Survey> survey_;
-  uint64_t max_bytes_ = 0;
   size_t max_slabs_ = 0;
-  uint64_t headroom_ = 0;   // Under the borrow limit, with nothing counted as freed.
   uint64_t highest_limit_;  // What was leased before the limit was lowered may be replaced.
   bool replacing_ = false;
+  bool regains_room_ = false;
   bool may_take_reserves_ = false;
   Instant decide_at_{};
   std::unique_ptr<DiskMember> disk_;
-  uint64_t disk_size_ = 0;
 };
 
 }  // namespace spillway

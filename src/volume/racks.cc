@@ -23,13 +23,16 @@ bool assign(std::map<Address, Value>& map, const Address& address, const Value& 
 }  // namespace
 
 bool Racks::note(const Address& address, const Site& site) {
-  const std::pair before(count_, known_outside_);
+  const auto demands = [this] {
+    return std::tuple(count_, least_per_rack(protection()), known_outside_);
+  };
+  const auto before = demands();
   note_rack(address, site);
   if (site.host != own_.host && assign(zones_, address, site.zone)) {
     has_new_outsiders_ |= outsiders_.erase(address) != 0;
     recount_zones();
   }
-  return std::pair(count_, known_outside_) != before;
+  return demands() != before;
 }
 
 void Racks::restore_zones(const HostZones& outsiders) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
@@ -30,13 +31,15 @@ class Racks {
   // Call it when the candidates have changed, or the borrower's site.
   void refresh();
 
+  Protection protection() const { return options_.protection; }
   // How many racks to spread a stripe over: from one to its width.
   size_t count() const { return count_; }
   // Whether those are enough for every stripe to survive the loss of one.
   bool suffice() const { return count_ >= needed(); }
-  // Whether each member could have a rack of its own.
-  bool are_one_for_each() const { return count_ == options_.protection.width(); }
-  // The same, if every host that has not been heard is in a rack of its own.
+  // These two take every host that has not been heard to be in a rack of its own.
+  size_t least_per_rack(Protection shape) const {
+    return (shape.width() - 1) / std::max<size_t>(most_possible_, 1) + 1;
+  }
   bool may_be_one_for_each() const { return most_possible_ >= options_.protection.width(); }
   bool are_all_listed() const { return all_listed_; }
   // Whether this candidate has turned out to be the borrower's own host.

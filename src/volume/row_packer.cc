@@ -13,7 +13,7 @@ constexpr Duration kPackingRest = 50ms;
 void RowPacker::step() {
   const Protection shape = context_.options.protection;
   const size_t most =
-      round_down(std::min<size_t>(layout_.room(kAnyGrade), kMaxBatchPages), size_t{shape.data});
+      round_down(std::min<size_t>(layout_.room(kAnyTier), kMaxBatchPages), size_t{shape.data});
   if (data_ || !shape.is_coded() || most == 0) {
     return;
   }
@@ -65,7 +65,7 @@ void RowPacker::complete(PageMask lost) {
   }
   size_t index = 0;
   std::erase_if(versions_, [&](const PageOuts::Version&) { return (lost & bit(index++)) != 0; });
-  page_outs_.submit_move(versions_, kAnyGrade, Precedence::kOrdinary, PageOuts::Errand::kPacking,
+  page_outs_.submit_move(versions_, kAnyTier, Precedence::kOrdinary, PageOuts::Errand::kPacking,
                          *this);
 }
 

@@ -14,7 +14,7 @@ constexpr Duration kSamplePatience = 30s;
 }  // namespace
 
 RowSample::RowSample(Context& context, const Layout& layout, Stripe& stripe, uint32_t& cursor,
-                     size_t most_rows, MemberMask skipped)
+                     size_t most_rows)
     : context_(context), layout_(layout), shape_(stripe.shape()), asked_at_(context.now()) {
   std::vector<Extent> extents;
   std::optional<uint32_t> last_row;
@@ -31,7 +31,7 @@ RowSample::RowSample(Context& context, const Layout& layout, Stripe& stripe, uin
     pages_.push_back({*page, entry.seal.write_number, rows_ - 1});
   }
   replies_->copies = Buffer(shape_.width() * total_size(extents));
-  replies_->awaited = stripe.members_where(std::mem_fn(&Member::can_ask)) & ~skipped;
+  replies_->awaited = stripe.members_where(std::mem_fn(&Member::can_ask));
   for (const unsigned i : SetBits(replies_->awaited)) {
     ask(stripe.member(i), i, extents);
   }

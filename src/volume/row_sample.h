@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <vector>
 
@@ -24,9 +23,9 @@ class RowSample {
   };
 
   // Asks for up to `most_rows` rows from `cursor` on, where there must be a live page, and moves
-  // the cursor past them. The members in `skipped` are not asked.
+  // the cursor past them.
   RowSample(Context& context, const Layout& layout, Stripe& stripe, uint32_t& cursor,
-            size_t most_rows, MemberMask skipped = 0);
+            size_t most_rows);
 
   // False once every member has answered, or the rest have been given up.
   bool is_awaited() const;
@@ -35,16 +34,8 @@ class RowSample {
   bool has_every_copy() const;
   // It skips the pages that have moved meanwhile, whose old cells may hold anything.
   std::vector<Flaw> find_flaws(Sealer& sealer, ErasureCode& code) const;
-  // Rewrites what is wrong on members that may be stale, and is then awaited again. False, and it
-  // writes nothing, if that would not make every row right. It needs every copy, and a stripe that
-  // has been able to take no writes since they were asked for.
-  bool mend(Stripe& stripe, Sealer& sealer, ErasureCode& code);
-  // The same, but it writes every row to the newcomers, whose members must have been skipped.
-  bool copy_to(const Newcomers& newcomers, const Stripe& stripe, Sealer& sealer, ErasureCode& code);
 
  private:
-  using Targets = std::map<unsigned, Member*>;
-
   struct Page {
     PageNumber number;
     uint64_t write_number;
@@ -59,16 +50,6 @@ class RowSample {
   };
 
   void ask(Member& member, unsigned index, std::span<const Extent> extents);
-  bool write_right_rows(const Targets& targets, MemberMask trusted, Sealer& sealer,
-                        ErasureCode& code);
-  void rewrite(Member& member, unsigned index, std::span<const Extent> extents,
-               std::span<const iovec> data);
-  // These take the pages of one row, and fill in what each member should have of it.
-  bool find_right_row(std::span<const Page> pages, MemberMask trusted, Sealer& sealer,
-                      ErasureCode& code, std::byte* row) const;
-  bool rebuild_row(std::span<const Page> pages, MemberMask sources, Sealer& sealer,
-                   ErasureCode& code, std::byte* row) const;
-  MemberMask differing_from(const std::byte* row, size_t nth_row) const;
   std::byte* copy_in(unsigned member, size_t nth_row) const;
   MemberMask wrong_parity(ErasureCode& code, size_t nth_row, MutableBytes scratch) const;
 

@@ -25,13 +25,35 @@ bool takes_writes(const Member& member) {
   return member.standing == Standing::kLent && !member.damaged && member.reach() < Reach::kStalled;
 }
 
+Health health_of(const Member& member) {
+  if (!member.is_lost() && !member.damaged && member.standing <= Standing::kLeaving &&
+      member.link() != nullptr && member.link()->may_be_restarting()) {
+    return Health::kRestarting;
+  }
+  if (member.is_gone()) {
+    return Health::kGone;
+  }
+  if (member.answer != RecallAnswer::kNone) {
+    return Health::kRecalled;
+  }
+  if (member.reach() >= Reach::kSilent) {
+    return Health::kSilent;
+  }
+  if (member.damaged) {
+    return Health::kDamaged;
+  }
+  if (member.standing >= Standing::kRecalled) {
+    return Health::kParked;
+  }
+  return member.standing == Standing::kLeaving ? Health::kLeaving : Health::kSound;
+}
+
 }  // namespace
 
 Stripe::Stripe(StripeRecord record, Members members)
     : record_(std::move(record)),
       index_(record_.description().index),
       shape_(record_.description().shape),
-      grade_(record_.description().grade),
       members_(std::move(members)),
       rows_(record_.description().rows),
       taken_(rows_),
@@ -43,10 +65,6 @@ Stripe::Stripe(StripeRecord record, Members members)
   for (const unsigned i : SetBits(record_.missing_members() & low_bits(members_.size()))) {
     members_[i]->was_missing = true;
   }
-  // A record that was made with `disk_copy` calls such a stripe whole. Its pages must move too.
-  if (members_where([](const Member& one) { return one.link() == nullptr; }) != 0) {
-    grade_ = std::min(grade_, Grade::kPartlyLocal);
-  }
   for_each_page([this](Cell cell, PageNumber) {
     free_rows_ -= taken_[cell.row] ? 0 : 1;
     taken_[cell.row] = true;
@@ -55,12 +73,28 @@ Stripe::Stripe(StripeRecord record, Members members)
   });
 }
 
-void Stripe::swap_members(Newcomers& newcomers, StripeRecord& record) {
-  for (auto& [i, newcomer] : newcomers) {
-    std::swap(members_[i], newcomer);
-  }
+void Stripe::swap_member(unsigned seat, std::unique_ptr<Member>& heir, StripeRecord& record) {
+  std::swap(members_[seat], heir);
   std::swap(record_, record);
-  grade_ = record_.description().grade;
+}
+
+Sites Stripe::sites() const {
+  Sites sites;
+  for (const auto& member : members_) {
+    sites.push_back(member->link() != nullptr ? &member->link()->site() : nullptr);
+  }
+  return sites;
+}
+
+std::vector<Holder> Stripe::holders(const Racks& racks) const {
+  const Sites where = tier == Tier::kSaved || exposed ? sites() : Sites();
+  std::vector<Holder> holders;
+  for (unsigned i = 0; i < members_.size(); ++i) {
+    holders.push_back(
+        {health_of(*members_[i]), members_[i]->can_ask(),
+         !where.empty() && where[i] != nullptr && is_crowded(i, shape_, where, racks)});
+  }
+  return holders;
 }
 
 void Stripe::record_damage() {
@@ -114,12 +148,8 @@ bool Stripe::is_sound() const {
   return !exposed && members_where(std::not_fn(takes_writes)) == 0;
 }
 
-bool Stripe::can_take_in(const Stripe& other) const {
-  const MemberMask gone = members_gone_for_good();
-  return &other != this && gone != 0 && members_where(std::not_fn(takes_writes)) == gone &&
-         std::popcount(gone) <= std::popcount(other.members_gone_for_good()) && margin() >= 0 &&
-         !exposed && shape_ == other.shape_ && grade_ >= other.grade_ &&
-         other.grade_ > Grade::kPartlyLocal;
+bool Stripe::is_sealed() const {
+  return members_where(std::mem_fn(&Member::is_sealed)) != 0;
 }
 
 bool Stripe::has_slow_donor() const {
@@ -170,29 +200,7 @@ bool Stripe::has_all_spares_in_one_rack() const {
            std::cmp_greater_equal(std::popcount(members_in(member.link()->site().rack)),
                                   shape_.spare);
   };
-  return shape_.spare > 1 && grade_ > Grade::kPartlyLocal && grade_ < Grade::kWhole &&
-         members_where(fills_its_rack) != 0;
-}
-
-Grade Stripe::grade_with(const Newcomers& newcomers) const {
-  if (grade_ < Grade::kCrowded) {
-    return grade_;
-  }
-  const auto donor = [&](unsigned i) -> const DonorLink& {
-    return *(newcomers.contains(i) ? newcomers.at(i) : members_[i])->link();
-  };
-  for (unsigned i = 0; i < members_.size(); ++i) {
-    unsigned in_its_zone = 0;
-    for (unsigned other = 0; other < i; ++other) {
-      in_its_zone +=
-          donor(i).shares_a_zone_with(donor(other), shape_, Racks::Outside::kPossible) ? 1 : 0;
-      if (donor(i).site().rack == donor(other).site().rack ||
-          (grade_ == Grade::kCrowded && in_its_zone >= shape_.spare)) {
-        return Grade::kCrowded;
-      }
-    }
-  }
-  return Grade::kWhole;
+  return shape_.spare > 1 && tier >= Tier::kSaved && members_where(fills_its_rack) != 0;
 }
 
 bool Stripe::depends_on_one_zone() const {

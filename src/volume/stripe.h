@@ -5,27 +5,16 @@
 #include <optional>
 #include <vector>
 
+#include "volume/action.h"
 #include "volume/member.h"
-#include "volume/stripe_record.h"
 
 namespace spillway {
 
-// How well a stripe is placed, from worst to best. Pages move up when there is room.
-enum class Grade : uint8_t {
-  kLocal,  // On local disk alone.
-  // Each number between these: on local disk and on so many donors, which is fewer than it should.
-  kPartlyLocal = Protection::kMaxWidth - 1,  // Local disk holds one of the copies.
-  kUncoded,                                  // Copies, for want of enough donors for the code.
-  kFewRacks,    // As asked, but in so few racks that the loss of one would take it.
-  kMixedSizes,  // As asked, but a smaller slab wastes most of the others.
-  kCrowded,     // As asked. Some share a rack that it can lose, or the only zone known.
-  kWhole,
+// Names a stripe that may be freed meanwhile. A later one with its index has another serial.
+struct StripeKey {
+  uint32_t index;
+  uint64_t serial;
 };
-constexpr Grade kAnyGrade = Grade::kLocal;
-constexpr size_t kGrades = static_cast<size_t>(Grade::kWhole) + 1;
-
-// New slabs for a stripe, by the members that they are to replace.
-using Newcomers = std::map<unsigned, std::unique_ptr<Member>>;
 
 // The room for one page in a stripe.
 struct Cell {
@@ -47,14 +36,12 @@ class Stripe {
 
   uint32_t index() const { return index_; }
   Protection shape() const { return shape_; }
-  Grade grade() const { return grade_; }
-  // It must be offering no pages.
-  void grade_as_crowded() { grade_ = Grade::kCrowded; }
   Member& member(unsigned i) const { return *members_[i]; }
   const StripeRecord& record() const { return record_; }
-  // `record` names them, and has the same cells. Both arguments are left with the old ones. It
-  // takes the record's grade, and so must be offering no pages.
-  void swap_members(Newcomers& newcomers, StripeRecord& record);
+  // `record` names the heir, and has the same cells. Both arguments are left with the old ones.
+  void swap_member(unsigned seat, std::unique_ptr<Member>& heir, StripeRecord& record);
+  Sites sites() const;
+  std::vector<Holder> holders(const Racks& racks) const;
 
   // The members for which `test` holds.
   template <typename Test>
@@ -68,14 +55,6 @@ class Stripe {
   MemberMask members_left() const {
     return members_where([](const Member& one) { return !one.is_lost(); });
   }
-  // Those that their donors no longer have, or that have been released.
-  MemberMask members_gone_for_good() const {
-    return members_where([](const Member& one) { return one.standing == Standing::kGone; });
-  }
-  // And of those, the ones that would not be believed if they turned up.
-  MemberMask members_written_off() const {
-    return members_gone_for_good() & members_where(std::mem_fn(&Member::may_be_stale));
-  }
   // The members that hold a column's pages as they are, without decoding.
   MemberMask holders_of(uint32_t column) const;
   // Of a coded stripe: the members that hold a live page as it is.
@@ -88,10 +67,8 @@ class Stripe {
   // Tells the record which members are damaged or missing, since no donor may be there to say.
   void record_damage();
 
-  bool is_sound() const;  // Every member would take a write now.
-  // Both have members that are gone for good, and the other's pages would be no less safe on the
-  // rest of this one's. A copy that is merely out of reach counts: it may yet be needed.
-  bool can_take_in(const Stripe& other) const;
+  bool is_sound() const;   // Every member would take a write now.
+  bool is_sealed() const;  // Some member never will again.
   bool has_slow_donor() const;
   bool awaits_stalled_disk() const;  // A donor's, without which it cannot be read.
   bool awaits_crawling_disk() const;
@@ -102,8 +79,6 @@ class Stripe {
   bool depends_on_one_rack() const;
   // Some members share a rack, whose loss would leave it no spare.
   bool has_all_spares_in_one_rack() const;
-  // The grade that it would have with these members.
-  Grade grade_with(const Newcomers& newcomers) const;
   bool depends_on_one_zone() const;          // See Racks::share_a_zone().
   bool is_enough(MemberMask members) const;  // To read every page.
 
@@ -157,17 +132,26 @@ class Stripe {
   uint64_t memory_bytes() const;
 
   // For the Layout.
+  StripeKey key{};
+  Tier tier = kAnyTier;  // As of the last review.
   uint32_t offered_pages = 0;
   bool slow = false;     // As has_slow_donor() was at the last review.
   bool exposed = false;  // It depends on one rack or zone, though there are enough.
   bool only_for_moves = false;
+  // It takes no writes while a donor copies it, and those that were under way no longer count.
+  bool is_frozen = false;
+  unsigned times_frozen = 0;
+  uint32_t pages_awaiting_heir = 0;  // Its part in the count of those.
   unsigned idle_ticks = 0;
   // For UrgentWrites.
   bool takes_urgent_writes = false;
   // For the Mover.
   Instant rest_until{};
   unsigned failed_passes = 0;
-  // For the StripeChecker and the MemberReplacer.
+  // For the Refills.
+  Instant refill_after{};
+  unsigned refusals = 0;
+  // For the StripeChecker.
   Instant check_after{};
 
  private:
@@ -179,7 +163,6 @@ class Stripe {
   StripeRecord record_;
   uint32_t index_;
   Protection shape_;
-  Grade grade_;
   Members members_;
   uint32_t rows_;
 

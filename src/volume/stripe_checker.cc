@@ -30,57 +30,50 @@ void StripeChecker::step(bool may_begin) {
   if (stripe == nullptr) {
     return end();
   }
-  if (sample_ && !act_on_sample(*stripe)) {
+  if (sample_ && !take_sample(*stripe)) {
     stripe->check_after = context_.now() + kRestAfterFailedCheck;
     return end();
   }
-  if (check_->stage == Stage::kMending) {
-    return context_.wake();
-  }
   if (uint32_t cursor = check_->cursor; stripe->next_live(cursor)) {
-    check_->cursor_before_sample = check_->cursor;
     sample_.emplace(context_, layout_, *stripe, check_->cursor, kMaxBatchPages);
     return;
   }
   for (unsigned i = 0; i < stripe->shape().width(); ++i) {
-    stripe->member(i).damaged = stripe->member(i).may_be_stale = false;
+    Member& member = stripe->member(i);
+    if ((check_->wrong & bit(i)) != 0) {
+      member.link()->release(member);
+    } else if (member.damaged) {
+      member.link()->mark_checked(member.slab());
+      member.damaged = member.may_be_stale = false;
+    }
   }
   end();
 }
 
-bool StripeChecker::act_on_sample(Stripe& stripe) {
-  if (!sample_->has_every_copy()) {
-    return false;
+bool StripeChecker::take_sample(const Stripe& stripe) {
+  for (const RowSample::Flaw& flaw : sample_->find_flaws(sealer_, code_)) {
+    check_->wrong |= stripe.members_where([&](const Member& one) { return &one == &flaw.member; });
   }
-  if (check_->stage == Stage::kMending) {
-    check_->stage = Stage::kReadingAgain;
-    check_->cursor = check_->cursor_before_sample;
-    return true;
-  }
-  if (sample_->find_flaws(sealer_, code_).empty()) {
-    check_->stage = Stage::kReading;
-    return true;
-  }
-  return std::exchange(check_->stage, Stage::kMending) == Stage::kReading &&
-         sample_->mend(stripe, sealer_, code_);
+  const MemberMask torn = stripe.members_where(std::mem_fn(&Member::may_be_stale));
+  const bool can_be_refilled = !stripe.shape().is_coded() && (check_->wrong & ~torn) == 0 &&
+                               stripe.is_enough(stripe.members_left() & ~check_->wrong);
+  return sample_->has_every_copy() && (check_->wrong == 0 || can_be_refilled);
 }
 
 void StripeChecker::begin() {
   const Instant now = context_.now();
   layout_.for_each_stripe([&](const Stripe& stripe) {
-    if (!check_ && &stripe != layout_.frozen() && now >= stripe.check_after &&
-        is_only_suspect(stripe)) {
-      check_ = Check{stripe.index(), stripe.member(0).slab(), now};
+    if (!check_ && !stripe.is_frozen && now >= stripe.check_after && is_only_suspect(stripe)) {
+      check_ = Check{stripe.key, stripe.times_frozen, now};
     }
   });
 }
 
 Stripe* StripeChecker::unchanged_stripe(const Check& check) const {
-  Stripe* const stripe = layout_.stripe_at(check.stripe_index);
+  Stripe* const stripe = layout_.find(check.stripe);
   const auto has_changed = [&](const Member& one) { return one.standing_since > check.began; };
-  const bool is_same = stripe != nullptr && stripe != layout_.frozen() &&
-                       stripe->member(0).slab() == check.first_slab && is_only_suspect(*stripe) &&
-                       stripe->members_where(has_changed) == 0;
+  const bool is_same = stripe != nullptr && stripe->times_frozen == check.times_frozen &&
+                       is_only_suspect(*stripe) && stripe->members_where(has_changed) == 0;
   return is_same ? stripe : nullptr;
 }
 

@@ -11,7 +11,7 @@ namespace spillway {
 //
 // It reads every live row of one such stripe from every member. The stripe takes no writes
 // meanwhile, so if all rows are right, and no member's standing has changed, the stripe is whole.
-// Rows that a stale member lacks are written there, and then read once more.
+// A copy that is wrong beside one that is right is released, which makes the room to fetch another.
 class StripeChecker {
  public:
   StripeChecker(Context& context, Layout& layout, Sealer& sealer, ErasureCode& code)
@@ -21,22 +21,19 @@ class StripeChecker {
   void step(bool may_begin);
 
  private:
-  enum class Stage { kReading, kMending, kReadingAgain };
-
   struct Check {
-    uint32_t stripe_index;
-    SlabId first_slab;  // Tells the stripe from a later one with its index.
+    StripeKey stripe;
+    unsigned times_frozen;
     Instant began;
     uint32_t cursor = 0;
-    uint32_t cursor_before_sample = 0;
-    Stage stage = Stage::kReading;
+    MemberMask wrong = 0;
   };
 
   void begin();
   // Null if it is gone, or anything has happened to its members since the check began.
   Stripe* unchanged_stripe(const Check& check) const;
   // False if the check has failed.
-  bool act_on_sample(Stripe& stripe);
+  bool take_sample(const Stripe& stripe);
   void end();
 
   Context& context_;

@@ -1,11 +1,9 @@
 #include "volume/stripe_record.h"
 
-#include "volume/stripe.h"
+#include <algorithm>
 
 namespace spillway {
 namespace {
-
-static_assert(kGrades == 21, "grades are stored by number, so a new one needs a new kStateVersion");
 
 // The fixed part is one of these, and then a StoredMember for each member.
 struct StoredStripe {
@@ -13,7 +11,7 @@ struct StoredStripe {
   uint32_t rows;
   uint16_t data;
   uint16_t spare;
-  uint32_t grade;
+  uint32_t grade;  // Only the first release reads it: see grade_of().
 };
 
 struct StoredMember {
@@ -22,6 +20,14 @@ struct StoredMember {
   SlabId id;
   uint64_t size;
 };
+
+// That release's numbers for local disk alone, local disk and donors, and donors alone.
+uint32_t grade_of(const StripeDescription& stripe) {
+  if (std::ranges::all_of(stripe.members, [](const auto& one) { return one.donor.has_value(); })) {
+    return 20;
+  }
+  return stripe.members.size() == 1 ? 0 : 15;
+}
 
 size_t words_for(size_t bits) {
   return (bits + 63) / 64;
@@ -40,11 +46,10 @@ std::optional<StripeDescription> decode_description(Bytes fixed) {
   const auto stripe = decode_front<StoredStripe>(fixed);
   std::vector<StoredMember> members;
   if (!stripe || !decode_list(fixed.subspan(sizeof *stripe), members) ||
-      members.size() != size_t{stripe->data} + stripe->spare || stripe->grade >= kGrades) {
+      members.size() != size_t{stripe->data} + stripe->spare) {
     return std::nullopt;
   }
-  StripeDescription description{
-      stripe->index, stripe->rows, {stripe->data, stripe->spare}, Grade(stripe->grade)};
+  StripeDescription description{stripe->index, stripe->rows, {stripe->data, stripe->spare}};
   for (const auto& [donor, is_remote, id, size] : members) {
     description.members.push_back({is_remote != 0 ? std::optional(donor) : std::nullopt, id, size});
   }
@@ -62,8 +67,7 @@ Status StripeRecord::write(StateStore& store, const std::string& name,
                            const StripeDescription& stripe, const StripeRecord* like) {
   std::vector<std::byte> fixed(sizeof(StoredStripe) + stripe.members.size() * sizeof(StoredMember));
   const StoredStripe stored{stripe.index, stripe.rows, static_cast<uint16_t>(stripe.shape.data),
-                            static_cast<uint16_t>(stripe.shape.spare),
-                            static_cast<uint32_t>(stripe.grade)};
+                            static_cast<uint16_t>(stripe.shape.spare), grade_of(stripe)};
   auto next = std::ranges::copy(bytes_of(stored), fixed.begin()).out;
   for (const auto& [donor, id, size] : stripe.members) {
     const StoredMember member{donor.value_or(Address()), donor.has_value(), id, size};

@@ -11,8 +11,6 @@
 
 namespace spillway {
 
-enum class Grade : uint8_t;
-
 // Bit i stands for a stripe's i-th member.
 using MemberMask = uint64_t;
 
@@ -34,7 +32,6 @@ struct StripeDescription {
   uint32_t index;
   uint32_t rows;
   Protection shape;
-  Grade grade;
   std::vector<Slab> members;
 
   uint32_t cell_count() const { return rows * shape.data; }

@@ -16,9 +16,6 @@ constexpr size_t kNeighboursAtOnce = 2;
 constexpr size_t kMostNeighbours = 8;
 constexpr size_t kMaxAwaited = 24;
 constexpr int kDrawsForNewRack = 8;
-// How many times larger or smaller than the volume's own a donor's slabs may be. A stripe has as
-// many rows as fit in all its members, so the rest is wasted.
-constexpr uint64_t kOddestSize = 64;
 
 // How long stragglers may hold up the next wave. When nobody at all has answered, the delay is
 // more likely this host's own, and more probes would only add to it.
@@ -32,17 +29,6 @@ constexpr Duration kLeasePatience = 30ms;
 constexpr uint64_t kSlackSlabs = 2;
 constexpr uint64_t kSlackFraction = 16;
 constexpr unsigned kMaxTimesOutdated = 2;
-
-// A hostile donor could use up the volume's stripes with tiny slabs, or its borrow limit with huge
-// ones. But a size that this host's own agent has taken is the operator's choice.
-bool is_usable_size(uint64_t size, const Context& context) {
-  const VolumeOptions& options = context.options;
-  const uint64_t largest = std::max(options.slab_size * kOddestSize,
-                                    options.borrow_limit == INT64_MAX ? kMaxSlabSize : 0);
-  return size >= options.page_size &&
-         (size == context.hosts_slab_size ||
-          (size >= options.slab_size / kOddestSize && size <= largest));
-}
 
 }  // namespace
 
@@ -215,13 +201,12 @@ bool Survey::is_fit(Offer& offer) {
     return true;
   }
   const uint64_t size = offer.load.slab_size;
-  offer.has_odd_size = size != options.slab_size;
-  offer.usable_size = std::min(size, options.slab_size);
-  const bool will_do = is_usable_size(size, context_);
-  if (offer.has_odd_size && !std::exchange(history_.slab_size_warned, true)) {
-    spdlog::warn("{}: donor {} lends slabs of {}, and this volume began with {}, so {}",
-                 options.name, link.site().host, format_size(size), format_size(options.slab_size),
-                 will_do ? "it uses only the smaller size of each" : "it cannot use them");
+  const bool will_do = size == options.slab_size;
+  if (!will_do && !std::exchange(history_.slab_size_warned, true)) {
+    spdlog::warn(
+        "{}: donor {} lends slabs of {}, and this volume began with {}, so it cannot use them. "
+        "Give every host the same `slab`",
+        options.name, link.site().host, format_size(size), format_size(options.slab_size));
   }
   return will_do && offer.load.room > 0 && offer.load.offer > 0;
 }
@@ -284,12 +269,6 @@ bool Survey::is_late(const Address& donor) const {
     return offer->link->address() == donor && is_awaited(*offer) &&
            offer->link->reach() < Reach::kSilent;
   });
-}
-
-bool Survey::has_ruled_out(const Address& donor) const {
-  return probed_.contains(donor) && std::ranges::none_of(offers_, [&](const auto& offer) {
-           return offer->link->address() == donor;
-         });
 }
 
 bool Survey::is_awaited(const Offer& offer) const {

@@ -15,7 +15,7 @@ constexpr Duration kLaggingLasts = 2s;
 }  // namespace
 
 Stripe* UrgentWrites::pick() {
-  layout_.set_lowest_open_grade(kAnyGrade);
+  layout_.set_lowest_open_tier(kAnyTier);
   Stripe* const on_donors = disk_is_lagging() ? layout_.pick_for_page_out(kOnDonors) : nullptr;
   return on_donors != nullptr ? on_donors : pick_on_disk();
 }
@@ -49,14 +49,14 @@ Stripe* UrgentWrites::add_stripe() {
   if (context_.now() < retry_at_ || context_.stalled_disk_slabs > 0 || !layout_.can_add()) {
     return nullptr;
   }
-  auto disk = DiskMember::allocate(context_, context_.options.slab_size);
+  auto disk = DiskMember::allocate(context_);
   if (!disk) {
     retry_at_ = context_.now() + kUrgentDiskRetry;
     return nullptr;
   }
   Stripe::Members members;
   members.push_back(*std::move(disk));
-  Stripe* const stripe = layout_.add({.data = 1, .spare = 0}, Grade::kLocal, std::move(members));
+  Stripe* const stripe = layout_.add({.data = 1, .spare = 0}, std::move(members));
   if (stripe == nullptr) {
     retry_at_ = context_.now() + kUrgentDiskRetry;
     return nullptr;

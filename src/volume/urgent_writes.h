@@ -9,7 +9,7 @@ namespace spillway {
 // the writes take turns among a few new stripes, and never go into the holes of older ones.
 class UrgentWrites {
  public:
-  static constexpr Grade kOnDonors = Grade::kUncoded;  // The worst grade without local disk.
+  static constexpr Tier kOnDonors = Tier::kSaved;  // The worst tier without local disk.
 
   UrgentWrites(Context& context, Layout& layout) : context_(context), layout_(layout) {}
 

@@ -30,9 +30,9 @@ struct Parts {
         page_ins(context, layout, sealer, code),
         page_outs(context, layout, sealer, code),
         recalls(context, layout),
-        replacer(context, layout, sealer, code),
-        placer(context, links, layout, replacer),
-        mover(context, layout, page_ins, page_outs, placer),
+        placer(context, links, layout),
+        refills(context, links, layout, sealer, placer),
+        mover(context, layout, page_ins, page_outs, placer, refills),
         packer(context, layout, page_ins, page_outs),
         checker(context, layout, sealer, code),
         scrubber(context, layout, sealer, code) {}
@@ -45,8 +45,8 @@ struct Parts {
   PageIns page_ins;
   PageOuts page_outs;
   Recalls recalls;
-  MemberReplacer replacer;
   Placer placer;
+  Refills refills;
   Mover mover;
   RowPacker packer;
   StripeChecker checker;
@@ -115,12 +115,11 @@ class StripedVolume final : public Volume {
     context_.options.secrets = std::move(secrets);
   }
 
-  void set_host(const Site& site, uint64_t slab_size) override {
+  void set_host(const Site& site) override {
     if (std::exchange(context_.options.site, site) != site) {
       context_.racks.refresh();
       context_.note_change();
     }
-    context_.hosts_slab_size = slab_size;
   }
 
   void set_repair_rate(uint64_t bytes_per_second) override {
@@ -247,10 +246,10 @@ class StripedVolume final : public Volume {
       parts.layout.review();
     }
     parts.recalls.step(changed);
-    parts.replacer.step();
-    parts.page_ins.step(changed);
-
     const bool tidy = now >= next_housekeeping_;
+    const bool has_refilled = parts.refills.step(changed || tidy);
+    parts.page_ins.step(changed || has_refilled);
+
     if (tidy) {
       submitted_before_ = {submitted_before_[1], parts.page_outs.pages_submitted()};
       stored_before_ = {stored_before_[1], parts.layout.pages().size()};
@@ -258,14 +257,16 @@ class StripedVolume final : public Volume {
       parts.layout.free_idle(ample_reserve(parts) + parts.layout.kept_for_repairs());
       parts.links.close_unused();
       if (!parts.layout.empty()) {
-        parts.links.look_for_other_zones();
+        parts.links.look_for_other_places();
       }
       next_housekeeping_ = now + kHousekeeping;
     }
 
-    keep_room_for_moves(parts.layout, parts.placer, parts.links);
+    parts.mover.look(changed || tidy || has_refilled);
+    parts.refills.seek_heirs();
+    keep_room_for_moves(parts.layout, parts.placer, parts.mover, parts.links);
     parts.page_outs.dispatch();
-    parts.mover.step(changed || tidy);
+    parts.mover.step();
     ask_for_room(parts);
     parts.placer.step();
     if (tidy || parts.layout.empty()) {
@@ -288,11 +289,15 @@ class StripedVolume final : public Volume {
   }
 
   // Where room is short, repairs get it before page-outs do.
-  static void keep_room_for_moves(Layout& layout, const Placer& placer, const DonorLinks& links) {
+  static void keep_room_for_moves(Layout& layout, Placer& placer, const Mover& mover,
+                                  const DonorLinks& links) {
     const uint64_t endangered = layout.endangered_pages();
+    if (placer.all_lack_room_for(endangered)) {
+      placer.try_disk();
+    }
     layout.keep_for_repairs(placer.all_lack_room_for(endangered) ? endangered : 0);
     if (layout.has_reservations() && !placer.donors_lack_room_for(layout.pages_to_repair()) &&
-        !placer.is_recoding() && links.leased_bytes() <= placer.borrow_allowance()) {
+        !mover.is_regaining_room() && links.leased_bytes() <= placer.borrow_allowance()) {
       layout.end_reservations();
     }
   }
@@ -304,11 +309,12 @@ class StripedVolume final : public Volume {
           parts.layout.room(UrgentWrites::kOnDonors) <= ahead) {
         parts.placer.want(UrgentWrites::kOnDonors);
       }
-    } else if (parts.layout.room(kAnyGrade) < parts.layout.kept_for_repairs() &&
+    } else if (parts.layout.room(kAnyTier) < std::min(parts.layout.kept_for_repairs(),
+                                                      parts.layout.pages_awaiting_stripes()) &&
                !parts.placer.is_at_borrow_limit()) {
-      parts.placer.want_replacement(kAnyGrade);  // Before another volume's page-outs have it.
-    } else if (parts.page_outs.is_blocked() || parts.layout.room(kAnyGrade) < ahead) {
-      parts.placer.want(kAnyGrade);
+      parts.placer.want_replacement(kAnyTier);  // Before another volume's page-outs have it.
+    } else if (parts.page_outs.is_blocked() || parts.layout.room(kAnyTier) < ahead) {
+      parts.placer.want(kAnyTier);
     } else if (parts.layout.dense_room() < ample_reserve(parts)) {
       parts.placer.want_as_before();
     } else if (parts.layout.quick_room() < ahead) {

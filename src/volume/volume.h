@@ -35,8 +35,8 @@ class Volume : public PageStore {
   // Slabs stay on a donor that has left the list, for as long as it answers.
   virtual void set_candidates(Candidates candidates) = 0;
   virtual void set_secrets(ClusterSecrets secrets) = 0;
-  // What the borrower's agent now calls its host, and lends. The volume's own slab size stays.
-  virtual void set_host(const Site& site, uint64_t slab_size) = 0;
+  // What the borrower's agent now calls its host.
+  virtual void set_host(const Site& site) = 0;
   // Lets an agent share its host's repair bandwidth among the volumes that are degraded.
   virtual void set_repair_rate(uint64_t bytes_per_second) = 0;
   // As in VolumeOptions. They apply to the page-ins that are already waiting too.

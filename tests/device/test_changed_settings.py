@@ -1,7 +1,5 @@
 """A running volume goes by the settings of agents that have been restarted under it."""
 
-import os
-
 import nbd
 import pytest
 
@@ -36,21 +34,8 @@ def test_a_new_deadline_ends_a_read_that_waits_for_dead_donors(start_cluster, st
     assert device.status()["lost_bytes"] > 0
 
 
-@pytest.mark.parametrize("slab, seconds", [("4M", 60), pytest.param("128M", 5, marks=pytest.mark.alone)])
-def test_pages_return_to_donors_that_lend_another_size(start_cluster, start_device, slab, seconds):
-    cluster = start_cluster(hosts=3, slab="1M")
-    device = start_device(cluster[0], MIB)
-    data = device.fill()
-    for donor in cluster[1:]:
-        donor.configure(slab=slab)
-        donor.restart()
-        wait_until(lambda: device.status()["degraded_bytes"] == 0, "protection is whole")
-    wait_until(lambda: device.status()["disk_bytes"] == 0, "the pages leave the disk", seconds)
-    assert_same(device.read(), data)
-
-
 @pytest.mark.parametrize("before, after", [("1M", "128M"), ("128M", "1M")])
-def test_a_volume_follows_its_own_host_to_any_size(start_cluster, start_device, before, after):
+def test_a_volume_loses_nothing_when_every_host_takes_another_slab_size(start_cluster, start_device, before, after):
     cluster = start_cluster(hosts=3, slab=before, lend="1G", borrow_limit="2G")
     device = start_device(cluster[0], 2 * MIB)
     data = device.fill()
@@ -58,7 +43,8 @@ def test_a_volume_follows_its_own_host_to_any_size(start_cluster, start_device, 
         host.configure(slab=after)
         host.restart()
         wait_until(lambda: device.status()["degraded_bytes"] == 0, "protection is whole")
-    wait_until(lambda: device.status()["disk_bytes"] == 0, "the pages leave the disk")
+    assert device.status()["disk_bytes"] == 2 * MIB
+    assert "Give every host the same `slab`" in device.log.read_text()
     assert_same(device.read(), data)
 
 
@@ -70,57 +56,6 @@ def test_a_renamed_host_lends_nothing_to_its_own_borrower(start_cluster, start_d
     wait_until(lambda: "the agent is back" in device.log.read_text(), "it has its new terms")
     device.fill()
     assert cluster[0].lent_bytes() == 0
-
-
-def test_a_donor_with_small_slabs_wastes_no_room_for_good(start_cluster, start_device):
-    cluster = start_cluster(hosts=4, slab="8M", lend="64M", disk_limit=0)
-    cluster[3].configure(slab="1M")
-    cluster[3].restart()
-    cluster[2].lend(0)
-    device = start_device(cluster[0], 16 * MIB)
-    client = device.connect()
-    data = os.urandom(16 * MIB)
-    write = client.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), 0)
-    wait_until(lambda: client.poll(100) is not None and device.status()["stored_bytes"] >= 4 * MIB,
-               "some of it is stored")
-    for _ in range(10):  # For it to take all the room that it will.
-        client.poll(100)
-    cluster[2].lend("64M")
-    wait_until(lambda: client.poll(100) is not None and client.aio_command_completed(write),
-               "the write ends")
-    wait_until(lambda: device.status()["leased_bytes"] <= 48 * MIB, "little is wasted")
-    assert_same(device.read(), data)
-
-
-def test_a_copy_on_local_disk_is_no_larger_than_its_donors(start_cluster, start_device):
-    cluster = start_cluster(hosts=2, slab="8M", disk_limit="16M")
-    cluster[1].configure(slab="1M")
-    cluster[1].restart()
-    client = start_device(cluster[0], 8 * MIB).connect()
-    write = client.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(os.urandom(8 * MIB))), 0)
-    wait_until(lambda: client.poll(100) and client.aio_command_completed(write), "the write ends")
-
-
-def test_a_repair_takes_the_room_that_mixed_sizes_leave_free(start_cluster, start_device):
-    cluster = start_cluster(hosts=5, racks=2, slab="8M", lend="64M", disk_limit=0)
-    for host in cluster[1], cluster[3]:  # One of the racks.
-        host.configure(slab="1M")
-        host.restart()
-    device = start_device(cluster[0], 6 * MIB)
-    data = device.fill()
-    cluster[2].kill()
-    wait_until(lambda: device.status()["degraded_bytes"] == 0, "protection is whole")
-    assert_same(device.read(), data)
-
-
-def test_larger_slabs_count_in_full_towards_the_borrow_limit(start_cluster, start_device):
-    cluster = start_cluster(hosts=3, slab="1M", borrow_limit="8M")
-    device = start_device(cluster[0], 2 * MIB)
-    for host in cluster[1:]:
-        host.configure(slab="32M")
-        host.restart()
-    device.fill()
-    assert cluster.lent_bytes() <= 8 * MIB
 
 
 @pytest.mark.idle

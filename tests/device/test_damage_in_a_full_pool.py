@@ -1,4 +1,4 @@
-"""The holders are full, one other donor is empty, and the borrower has no local disk."""
+"""The holders have only their reserves free, one other donor is empty, and the borrower has no local disk."""
 
 import contextlib
 import os
@@ -17,7 +17,7 @@ def is_whole(device):
 
 @pytest.mark.parametrize("holder_is", ["dead", "alive"])
 def test_it_takes_the_place_of_a_holder_that_has_spoilt_a_page(start_cluster, start_device, holder_is):
-    home, empty, *holders = start_cluster(hosts=5, lend=0, slab="1M", disk_limit=0).hosts
+    home, empty, *holders = start_cluster(hosts=5, lend=0, slab="1M", disk_limit=0, reserve_percent=50).hosts
     for holder in holders:
         holder.lend("1M")
     device = start_device(home, 2 * MIB - MIB // 8, "2+1")
@@ -39,6 +39,8 @@ def test_it_takes_the_place_of_a_holder_that_has_spoilt_a_page(start_cluster, st
 
     wait_until(has_found_it, "the volume has found the damage")
     empty.lend("64M")
+    for holder in holders:
+        holder.lend("2M")  # The second slab is its reserve.
     if holder_is == "dead":
         faulty.kill()
     with contextlib.suppress(TimeoutError):

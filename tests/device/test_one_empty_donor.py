@@ -14,9 +14,11 @@ pytestmark = pytest.mark.idle
 @pytest.mark.parametrize("how", ["reclaim", "drain"])
 def test_it_takes_the_place_of_a_holder_that_wants_its_memory_back(start_cluster, start_device, protection, data,
                                                                    spare, how):
-    home, empty, *holders = start_cluster(hosts=2 + data + spare, lend=0, slab="1M", disk_limit=0).hosts
+    reserve = 0 if data == 1 else 1  # Copies are replaced slab for slab, but a code needs a new stripe.
+    home, empty, *holders = start_cluster(hosts=2 + data + spare, lend=0, slab="1M", disk_limit=0,
+                                          reserve_percent=20 * reserve).hosts
     for holder in holders:
-        holder.lend("4M")
+        holder.lend(f"{4 + reserve}M")
     device = start_device(home, 4 * data * MIB - MIB // 8, protection)
     written = device.fill()
     empty.lend("64M")

@@ -1,6 +1,4 @@
-"""Copies that a coded volume made during a donor's pause are coded again."""
-
-import contextlib
+"""Copies that a coded volume made during a donor's pause are coded again, in the donors' reserves."""
 
 import nbd
 import pytest
@@ -10,13 +8,12 @@ from harness.checks import KnownFailure, assert_same, known_failure_if
 
 
 @pytest.mark.idle
-@pytest.mark.parametrize("pool", ["its own", pytest.param("shared", marks=pytest.mark.xfail(
-    raises=KnownFailure, reason="bug 842: another volume takes the slabs that were kept free"))])
+@pytest.mark.parametrize("pool", ["its own", "shared"])
 def test_although_they_have_filled_the_other_donors(start_cluster, start_device, pool):
     home, paused, *others = start_cluster(hosts=7, lend=0, slab="1M", disk_limit=0).hosts
     for host in paused, *others:
-        host.lend("8M")
-    device = start_device(home, 16 * MIB, "4+2")
+        host.lend("10M")
+    device = start_device(home, 20 * MIB, "4+2")
     data = device.fill()
     paused.pause()
     wait_until(lambda: "Page-outs will wait" in device.log.read_text(), "copies have taken the room")
@@ -27,14 +24,12 @@ def test_although_they_have_filled_the_other_donors(start_cluster, start_device,
         client.aio_zero(rival.size, 0, flags=nbd.CMD_FLAG_NO_HOLE)
         wait_until(lambda: rival.status()["waiting_for_room"], "it has taken the rest")
     paused.resume()
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: device.status()["makeshift_bytes"] == 0, "all is coded")
+    wait_until(lambda: device.status()["makeshift_bytes"] == 0, "all is coded")
     assert_same(device.read(), data)
-    known_failure_if(device.status()["makeshift_bytes"] != 0)
 
 
 @pytest.mark.parametrize("stored", [MIB, pytest.param(6 * MIB, marks=[pytest.mark.long, pytest.mark.xfail(
-    raises=KnownFailure, reason="bug 1012: copies leave each donor its last slab")])])
+    raises=KnownFailure, reason="bug 1012: a repair into copies leaves each donor its last slab")])])
 def test_writes_go_on_in_the_last_slabs_after_a_donors_death(start_cluster, start_device, stored):
     home, doomed, *others = start_cluster(hosts=7, lend=0, slab="4M", disk_limit=0).hosts
     for host in doomed, *others:

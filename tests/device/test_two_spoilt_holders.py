@@ -1,4 +1,4 @@
-"""In a full pool, the second of two spoilt members needs the slab that the first has left free."""
+"""A stripe with two spoilt members is repaired in a pool where only the reserves and two donors are free."""
 
 import os
 import time
@@ -14,7 +14,8 @@ PROMISED_SECONDS = 30
 
 
 def test_protection_is_whole_in_time(start_cluster, start_device):
-    home, empty, *holders = start_cluster(hosts=6, lend=0, slab="1M", disk_limit=0).hosts
+    home, *donors = start_cluster(hosts=7, lend=0, slab="1M", disk_limit=0, reserve_percent=50).hosts
+    empty, holders = donors[:2], donors[2:]
     for holder in holders:
         holder.lend("1M")
     device = start_device(home, 2 * MIB - MIB // 8, "2+2")
@@ -38,7 +39,10 @@ def test_protection_is_whole_in_time(start_cluster, start_device):
 
     began = time.monotonic()
     wait_until(has_found_both, "the volume has found the damage")
-    empty.lend("64M")
+    for donor in empty:
+        donor.lend("64M")
+    for holder in holders:
+        holder.lend("2M")  # The second slab is its reserve.
     wait_until(lambda: device.status()["degraded_bytes"] == 0, "it is repaired", seconds=2 * PROMISED_SECONDS)
     assert time.monotonic() - began < PROMISED_SECONDS
     assert_same(device.read(), written)

@@ -81,18 +81,20 @@ def test_a_drain_waits_rather_than_give_up_a_copy(start_cluster, start_device, c
     cluster = start_cluster(hosts=copies + 1, slab="1M")
     device = start_device(cluster[0], 4 * MIB, str(copies))
     data = device.fill()
-    cluster[1].command("drain")  # The local disk takes over its copy, but can't hold two.
+    *others, last = cluster[1:]
+    for donor in others:
+        donor.command("drain")  # The local disk takes over a copy, but can't be the only one.
     for option in ("--timeout=1", "--idle=1"):
-        refusal = cluster[2].command("drain", option, check=False)
+        refusal = last.command("drain", option, check=False)
         assert refusal.returncode == 1 and "lend more on other hosts" in refusal.stderr
-    assert cluster[2].lent_bytes() >= device.size
+    assert last.lent_bytes() >= device.size
 
-    with start_drain(cluster[2]) as drain:
+    with start_drain(last) as drain:
         drain.stderr.readline()
-        cluster[2].lend("64M")
+        last.lend("64M")
         assert drain.wait(10) == 1 and "called off" in drain.stderr.read()
     cluster[1].lend("64M")
-    cluster[2].command("drain")
+    last.command("drain")
     assert_same(device.read(), data)
 
 

@@ -206,7 +206,7 @@ TEST_P(AnyLastCopy, OutlivesItsLeaseWhenItCannotBeParked) {
 TEST_F(LastCopy, IsRepairedAtTheSetRate) {
   volume_.volume().set_repair_rate(volume_.stored_bytes() / 10);
   cluster_.crash(0);
-  cluster_.world().run_for(5s);
+  cluster_.world().run_for(VolumeOptions().repair_after + 5500ms);  // Slabs count when whole.
   EXPECT_NEAR(volume_.stats().pages_repaired, kPages / 2.0, kPages / 20.0);
 }
 

@@ -33,7 +33,7 @@ class EveryDonorKilled : public testing::TestWithParam<std::tuple<bool, uint64_t
 TEST_P(EveryDonorKilled, LosesNothingAndLeavesNothingToRepair) {
   ASSERT_TRUE(volume_.write(CheckedVolume::range(0, kPages)));
   const uint64_t lent = cluster_.lent_bytes();
-  restart_all(0s);
+  restart_all(1500ms);
   EXPECT_EQ(cluster_.lent_bytes(), lent);
   EXPECT_TRUE(volume_.read_all());
   EXPECT_TRUE(volume_.becomes_whole());

@@ -103,7 +103,7 @@ TEST_P(TwoZones, PagesThatWerePlacedBeforeTheBorrowerKnewItsZoneAreMoved) {
   for (size_t i = 0; i < kRacks; i += 2) {
     cluster.donor(i).set_offer(kGiB);
   }
-  volume.volume().set_host(site, options.slab_size);
+  volume.volume().set_host(site);
   cluster.world().run_for(1s);
   EXPECT_TRUE(volume.becomes_whole());
   lose_other_zone();

@@ -92,8 +92,8 @@ class Crowded : public Spreading {
   std::optional<CheckedVolume> volume;
 };
 INSTANTIATE_TEST_SUITE_P(Racks, Crowded,
-                         testing::Combine(testing::Values("3", "4+2"),
-                                          testing::Range<uint64_t>(1, 5), testing::Bool()));
+                         testing::Combine(testing::Values("3"), testing::Range<uint64_t>(1, 5),
+                                          testing::Bool()));
 
 TEST_P(Crowded, SpreadsInPlaceAndIsDegradedUntilThen) {
   if (std::get<2>(GetParam())) {

@@ -74,8 +74,9 @@ TEST_F(BorrowLimit, StopsNoDrainThoughPageOutsWaitForRoom) {
   EXPECT_LE(volume_->stats().leased_bytes, options_.borrow_limit);
 }
 
-TEST(Drain, WaitsRatherThanLeavePagesThatLackACopyWithFewerStill) {
+TEST(Drain, WaitsRatherThanLeavePagesOnLocalDiskAlone) {
   TestCluster cluster({.donors = 3, .racks = 3});
+  cluster.donor(1).set_offer(0);
   cluster.donor(2).set_offer(0);
   CheckedVolume volume(cluster, "2+3");
   ASSERT_TRUE(volume.write(kAll));
@@ -88,19 +89,16 @@ TEST(Drain, WaitsRatherThanLeavePagesThatLackACopyWithFewerStill) {
   EXPECT_EQ(cluster.donor(0).stats().lent_bytes, 0);
 }
 
-TEST(SlabSize, AVolumeUsesDonorsThatLendAnother) {
+TEST(SlabSize, DonorsThatLendAnotherAreNotUsed) {
   for (const uint64_t size : {kTestSlabSize / 4, kTestSlabSize * 4}) {
-    TestCluster cluster({.donors = 7, .racks = 7});
-    VolumeOptions options = cluster.volume_options("4+2");
+    TestCluster cluster;
+    VolumeOptions options = cluster.volume_options();
     options.slab_size = size;
     CheckedVolume volume(cluster, options);
-    ASSERT_TRUE(volume.write(CheckedVolume::range(0, 4 * kPages)));
-    EXPECT_EQ(volume.stats().disk_bytes, 0);
-    cluster.crash(cluster.holders()[0]);
-    EXPECT_TRUE(volume.becomes_whole());
+    ASSERT_TRUE(volume.write(kAll));
+    EXPECT_EQ(volume.stats().disk_bytes, volume.stored_bytes());
+    EXPECT_EQ(cluster.lent_bytes(), 0);
     EXPECT_TRUE(volume.read_all());
-    cluster.world().run_for(5s);
-    EXPECT_EQ(volume.stats().leased_bytes, cluster.lent_bytes());
   }
 }
 

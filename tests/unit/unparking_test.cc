@@ -117,8 +117,18 @@ TEST_P(FullDisks, ATornSlabWithWrongBytesNeverCountsAsProtection) {
     ASSERT_TRUE(
         world.run_until([&] { return cluster.donor(donor).stats().read_bytes >= bytes; }, 10s));
     restart_with_flipped_bytes();
-    ASSERT_TRUE(
-        volume.becomes_whole());  // So they have been mended, and the others can go at once.
+    if (shape.is_coded()) {  // Its repair needs a new stripe, and these donors keep no reserve.
+      ASSERT_TRUE(world.run_until([&] { return volume.stats().degraded_bytes != 0; }, 1s));
+      world.run_for(1s);
+      ASSERT_FALSE(world.run_until(
+          [&] { return volume.stats().degraded_bytes != volume.stored_bytes(); }, 30s));
+      ASSERT_TRUE(volume.read_all());
+      restart_with_flipped_bytes();  // So they are right again.
+      world.run_for(1s);
+      ASSERT_TRUE(volume.becomes_whole());
+      continue;
+    }
+    ASSERT_TRUE(volume.becomes_whole());  // So they have been replaced, and the others can go.
     for (size_t other = 0; other < shape.spare; ++other) {
       cluster.machine(other).pause();
     }

@@ -372,23 +372,5 @@ TEST(Repair, IsOnTimeUnderLoadWhenRoundTripsTakeMilliseconds) {
   EXPECT_GT(volume.stats().pages_repaired, kManyPages / 2);
 }
 
-TEST(Repair, HurriesOnlyIfABusyVolumeHasLostItsHome) {
-  const auto is_quick = [](size_t victim, Duration between_reads) {
-    TestCluster cluster({.donors = 8, .racks = 8});
-    CheckedVolume volume(cluster);
-    EXPECT_TRUE(volume.write(kAll));
-    volume.volume().set_repair_rate(volume.stored_bytes() / 2);
-    cluster.crash(cluster.holders()[victim]);
-    sim::World& world = cluster.world();
-    for (const Instant end = world.now() + 4s; world.now() < end; world.run_for(between_reads)) {
-      volume.start_read(CheckedVolume::range(0, 1));
-    }
-    return volume.stats().degraded_bytes == 0;
-  };
-  EXPECT_TRUE(is_quick(0, 500us));
-  EXPECT_FALSE(is_quick(0, 2ms));
-  EXPECT_FALSE(is_quick(1, 500us));
-}
-
 }  // namespace volume_fault_test
 }  // namespace spillway

@@ -82,8 +82,8 @@ class LastingState : public testing::Test {
 
     Stripe& add_stripe() {
       Stripe::Members members;
-      members.push_back(*DiskMember::allocate(context, context.options.slab_size));
-      return *layout.add({.data = 1, .spare = 0}, Grade::kLocal, std::move(members));
+      members.push_back(*DiskMember::allocate(context));
+      return *layout.add({.data = 1, .spare = 0}, std::move(members));
     }
     void commit(Stripe& stripe, uint32_t page, uint32_t write_number) {
       const std::vector<uint32_t> rows = layout.take_rows(stripe, 1, /*for_move=*/false);

@@ -1,4 +1,4 @@
-// A pool that never has room for another stripe survives one fault after another.
+// A pool that page-outs have filled survives one fault after another.
 
 #include <gtest/gtest.h>
 
@@ -6,20 +6,22 @@
 
 #include "support/checked_volume.h"
 
-namespace spillway::repair_in_place_test {
+namespace spillway::full_pool_test {
 
-class RepairInPlace : public testing::TestWithParam<std::tuple<const char*, uint64_t>> {};
-INSTANTIATE_TEST_SUITE_P(FullPools, RepairInPlace,
+class FullPool : public testing::TestWithParam<std::tuple<const char*, uint64_t>> {};
+INSTANTIATE_TEST_SUITE_P(FullPools, FullPool,
                          testing::Combine(testing::Values("2", "3", "4+2"),
                                           testing::Range<uint64_t>(1, 31)));
 
-TEST_P(RepairInPlace, LosesNothingUnderLoadOrAtAKill) {
-  constexpr uint32_t kSlabs = 4;
+TEST_P(FullPool, LosesNothingUnderLoadOrAtAKill) {
   const auto [protection, seed] = GetParam();
   const Protection shape = *Protection::parse(protection);
-  const uint32_t pages = (kSlabs * kTestSlabPages - 16) * shape.data;
+  const uint32_t reserve = shape.is_coded() ? 1 : 0;  // Copies are replaced slab for slab.
+  const uint32_t slabs = shape.is_coded() ? 9 : 4;
+  const uint32_t pages = (slabs * kTestSlabPages - 16) * shape.data;
   const size_t donors = shape.width();
-  TestCluster cluster({.donors = donors, .racks = donors, .slabs_each = kSlabs, .seed = seed});
+  TestCluster cluster(
+      {.donors = donors, .racks = donors, .slabs_each = slabs + reserve, .seed = seed});
   sim::World& world = cluster.world();
   HeapStateStore state;
   CheckedVolume volume(cluster, cluster.volume_options(protection), &state);
@@ -55,14 +57,31 @@ TEST_P(RepairInPlace, LosesNothingUnderLoadOrAtAKill) {
   EXPECT_EQ(volume.lost_pages() + volume.stats().pages_damaged, 0);
 }
 
+TEST(CodeInAFullPool, LeavesADrainingDonorThroughTheReserves) {
+  TestCluster cluster({.donors = 7, .racks = 7, .slabs_each = 10});
+  cluster.donor(6).set_offer(0);
+  CheckedVolume volume(cluster, "4+2");
+  volume.machine().disk().limit = 0;
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, 4 * (9 * kTestSlabPages - 16))));
+  cluster.donor(6).set_offer(kGiB);
+  cluster.donor(0).drain();
+  EXPECT_TRUE(
+      cluster.world().run_until([&] { return cluster.donor(0).stats().lent_bytes == 0; }, 30s));
+  EXPECT_EQ(volume.stats().makeshift_bytes, 0);
+  EXPECT_TRUE(volume.read_all());
+}
+
 enum class Obstacle { kNoRightRow, kWritesFail, kWritesAreLost };
 
 class CannotBeMended : public testing::TestWithParam<std::tuple<const char*, Obstacle>> {};
 INSTANTIATE_TEST_SUITE_P(FullPools, CannotBeMended,
                          testing::Combine(testing::Values("2", "3", "4+2"),
                                           testing::Values(Obstacle::kNoRightRow,
-                                                          Obstacle::kWritesFail,
-                                                          Obstacle::kWritesAreLost)));
+                                                          Obstacle::kWritesFail)));
+// A copy that a witness has vouched for is not read back, as no page-out is.
+INSTANTIATE_TEST_SUITE_P(WithoutAWitness, CannotBeMended,
+                         testing::Combine(testing::Values("2", "4+2"),
+                                          testing::Values(Obstacle::kWritesAreLost)));
 
 TEST_P(CannotBeMended, StaysCountedAsDegraded) {
   const auto [protection, obstacle] = GetParam();
@@ -91,4 +110,4 @@ TEST_P(CannotBeMended, StaysCountedAsDegraded) {
   EXPECT_FALSE(cluster.world().run_until(counts_as_whole, 1min));
 }
 
-}  // namespace spillway::repair_in_place_test
+}  // namespace spillway::full_pool_test

@@ -12,8 +12,7 @@ pytestmark = pytest.mark.idle
 LIMIT = 48 * MIB
 
 
-@pytest.mark.parametrize("slab", ["1M", "2M"])
-def test_the_volume_ends_within_its_limit(start_cluster, start_device, slab):
+def test_the_volume_ends_within_its_limit(start_cluster, start_device):
     home, *donors = start_cluster(hosts=7, racks=3, lend="128M", slab="1M").hosts
     home.configure(borrow_limit=str(LIMIT))
     home.restart()
@@ -23,7 +22,6 @@ def test_the_volume_ends_within_its_limit(start_cluster, start_device, slab):
     device = start_device(home, LIMIT // 3, "3")
     data = device.fill()
     for donor in away:
-        donor.configure(slab=slab)
         donor.restart()
 
     def has_spread():

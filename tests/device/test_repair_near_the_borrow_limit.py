@@ -5,21 +5,17 @@ import contextlib
 import pytest
 
 from harness import MIB, wait_until
-from harness.checks import KnownFailure, assert_same, known_failure_if
+from harness.checks import assert_same
 
 pytestmark = pytest.mark.idle
 
 LIMIT = 36 * MIB
 
 
-@pytest.mark.parametrize("slab", ["1M", pytest.param("4M", marks=pytest.mark.xfail(
-    raises=KnownFailure, reason="bug 1253: a repair onto larger slabs stays past the borrow limit"))])
-def test_the_volume_ends_within_its_limit(start_cluster, start_device, slab):
+def test_the_volume_ends_within_its_limit(start_cluster, start_device):
     home, empty, *holders = start_cluster(hosts=4, lend=0, slab="1M", disk_limit=0).hosts
     home.configure(borrow_limit=str(LIMIT))
     home.restart()
-    empty.configure(slab=slab)
-    empty.restart()
     for holder in holders:
         holder.lend("128M")
     device = start_device(home, 16 * MIB, "2")
@@ -34,4 +30,4 @@ def test_the_volume_ends_within_its_limit(start_cluster, start_device, slab):
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: device.status()["degraded_bytes"] == 0 and is_within_limit(), "it has ended", seconds=30)
     assert_same(device.read(), data)
-    known_failure_if(not is_within_limit())
+    assert is_within_limit()

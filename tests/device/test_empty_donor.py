@@ -10,11 +10,8 @@ from harness.checks import assert_same
 pytestmark = pytest.mark.idle
 
 
-@pytest.mark.parametrize("slab", ["1M", "2M"])
-def test_it_takes_the_place_of_a_holder_that_is_lost(start_cluster, start_device, slab):
+def test_it_takes_the_place_of_a_holder_that_is_lost(start_cluster, start_device):
     home, empty, *holders = start_cluster(hosts=4, lend=0, slab="1M", disk_limit=0).hosts
-    empty.configure(slab=slab)
-    empty.restart()
     for holder in holders:
         holder.lend("4M")
     device = start_device(home, 4 * MIB - MIB // 8)
