@@ -10,33 +10,38 @@
 namespace spillway::monitor {
 namespace {
 
-constexpr Duration kLongestPauseInACall = 200ms;
+constexpr Duration kLongestPauseInACall = 3s;  // On a crowded host. The call's end shows sooner.
 constexpr uint64_t kStatBlock = 512;
 
 }  // namespace
 
 bool LargeAllocation::is_under_way(const Cgroup& cgroup, const limits::Usage& usage, uint64_t large,
                                    Instant now) {
-  if (usage.unmapped_shared > unmapped_shared_ + static_cast<int64_t>(kMiB)) {
+  const int64_t growth = usage.unmapped_shared - unmapped_shared_;
+  const bool has_grown = growth > static_cast<int64_t>(kMiB);
+  if (has_grown || growth < 0) {
+    unmapped_shared_ = usage.unmapped_shared;
+  }
+  if (has_grown) {
     grew_at_ = now;
   } else if (now - grew_at_ > kLongestPauseInACall) {
-    unmapped_shared_ = std::min(unmapped_shared_, usage.unmapped_shared);
     files_.clear();
-    return false;
   }
-  if (grew_at_ == now) {
-    unmapped_shared_ = usage.unmapped_shared;
+  const auto has_large_call = [&] {
+    return std::ranges::any_of(files_, [&](const auto& file) {
+      return file.second.bytes >= file.second.bytes_before_call + large;
+    });
+  };
+  if (has_grown || has_large_call()) {
     const Files earlier = std::exchange(files_, {});
     for (const pid_t process : cgroup.processes()) {
-      read_files_of(process, earlier);
+      read_files_of(process, earlier, has_grown ? growth : 0);
     }
   }
-  return std::ranges::any_of(files_, [&](const auto& file) {
-    return file.second.bytes >= file.second.bytes_before_call + large;
-  });
+  return has_large_call();
 }
 
-void LargeAllocation::read_files_of(pid_t process, const Files& earlier) {
+void LargeAllocation::read_files_of(pid_t process, const Files& earlier, uint64_t growth) {
   for (const Path& descriptor : list_folder(proc_path(process, "fd")).value_or({})) {
     // This waits for no file server, as asking for the type of the file system would.
     struct statx status {};
@@ -53,6 +58,10 @@ void LargeAllocation::read_files_of(pid_t process, const Files& earlier) {
     if (const auto known = earlier.find(id);
         known != earlier.end() && known->second.size_and_time == file.size_and_time) {
       file.bytes_before_call = known->second.bytes_before_call;
+    } else if (known == earlier.end() && std::max<uint64_t>(bytes, status.stx_size) >
+                                             std::min<uint64_t>(bytes, status.stx_size) + kMiB) {
+      // The next look may be too late. A file that is being appended to has as much as its size.
+      file.bytes_before_call = minus_or_zero(bytes, growth);
     }
     files_[id] = file;
   }

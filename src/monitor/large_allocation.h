@@ -25,7 +25,7 @@ class LargeAllocation {
   };
   using Files = std::map<std::pair<uint32_t, uint64_t>, File>;  // By device and inode.
 
-  void read_files_of(pid_t process, const Files& earlier);
+  void read_files_of(pid_t process, const Files& earlier, uint64_t growth);
 
   int64_t unmapped_shared_ = 0;
   Instant grew_at_{};
