@@ -47,6 +47,8 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1351](bug-1351-calls-fail-in-a-burst.md) | open | On cgroup v1, a call can fail while other threads burst at a small limit |
 | [1372](bug-1372-overloaded-disks-do-extra-work.md) | open | When all donors' disks are overloaded, each page is written five times |
 | [1373](bug-1373-fair-share-leaves-pages-degraded.md) | partly fixed | The fair share leaves a volume degraded, with no fault at all |
+| [1150](bug-1150-two-stripes-held-each-others-room.md) | partly fixed | Two degraded stripes held the room for each other's repair |
+| [1253](bug-1253-repair-stays-past-the-borrow-limit.md) | partly fixed | A repair onto larger slabs stays past the borrow limit |
 | [1374](bug-1374-repair-strands-the-free-room.md) | open | A repair in place strands the free room on one donor |
 | [1410](bug-1410-writes-take-every-tag.md) | open | On Linux 6.1, waiting writes can take every tag |
 | [1421](bug-1421-a-downgrade-leaves-pinned-folders.md) | open | After a downgrade, a volume's folder on local disk cannot be removed |
@@ -120,8 +122,6 @@ The reserve and one slab size [replaced](tiers.md) the code that had them.
 | | what first showed |
 |---|---|
 | [842](bug-842-copies-blocked-the-way-back.md) | One donor's pause stopped a 4+2 volume's writes for good |
-| [1150](bug-1150-two-stripes-held-each-others-room.md) | Two degraded stripes held the room for each other's repair |
-| [1253](bug-1253-repair-stays-past-the-borrow-limit.md) | A repair onto larger slabs stays past the borrow limit |
 | [1261](bug-1261-holder-returns-with-another-slab-size.md) | A holder that returns with another slab size is not repaired |
 
 ## Ended by removal

@@ -27,13 +27,21 @@ Donors do not pace last copies, so a volume has at most 16 unchecked at once. It
 
 ## Figures
 
-Simulated: 120 hosts in 12 racks, paging at the engines' rates, one seed. A rack loses power.
+A rack loses power. Each figure is one run.
 
-| | two copies | three |
+| measured: 16 donors in 8 racks and three volumes of 256 MiB, all on two busy cores; every answer checked | 5f660645, two copies | two copies | three |
+|---|---|---|---|
+| seconds until whole | 13.4 | 5.5 | 6.0 |
+| bytes through the borrower for each byte lost, in + out | 1.00 + 2.01 | 1.00 + 0.00 | 0.00 + 0.00 |
+| reads' p99 in ms, calm and meanwhile | 1.8, 7.8 | 0.6, 11.9 | 0.5, 7.7 |
+
+| simulated: seconds until whole | two copies | three |
 |---|---|---|
-| seconds until whole | 6.0 | 5.5 |
+| 120 hosts in 12 racks, paging at the engines' rates | 6.0 | 5.5 |
+| 64 GiB out from one host; 48 hosts in 8 racks | 16.5 | 6.0 |
 
-That misses the aim of 5 s. Nearly all of it is noticing: an idle link is pinged every 2 s, and its donor then gets 3 s.
+The aim of 5 s is missed. Noticing takes up to 5.25 s: an idle link is pinged every 2 s, and its donor then gets 3 s.
+With two copies, a large repair goes at the `repair_rate` of the check, 1 GiB/s. Reads miss the aim of twice their calm p99; the donors' copying shared the readers' cores, and it was not measured apart.
 
 ## What failed
 

@@ -17,7 +17,7 @@ A volume uses one slab size. The record still has a grade, written so that 2642c
 
 ## What it gives up
 
-- A code in a full pool with no reserve is not repaired, drained or coded again. Copies need no reserve.
+- A code in a full pool with no reserve is not repaired, drained or coded again. Copies need one free slab, and sparse stripes are no longer merged to make it (bug 1150).
 - A crowded code spreads only where a whole stripe fits.
 - A volume does not follow its cluster to another slab size.
 
