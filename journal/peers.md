@@ -23,6 +23,7 @@ If it is refused, another slab is tried for 250 ms; then heirs race the disk; at
 
 **The model** is `tests/leaving/leave.pml`. It gained the volume's check of a doubtful copy, and with that a tenth rule: no write may be in flight during the check.
 Otherwise a lying source acknowledges the write after the copy has been marked as trusted without it.
+With four hosts the floor holds in up to 24 million states, and taking out any of the ten rules breaks it. The search with five hosts has not been run to its end since that rule was added.
 
 **The referee** plays the same scene on the shipped donors, with restarts, cuts, pauses, and a crash or a liar, and counts good copies in their memory after every event.
 In 60,000 seeds, with 116,000 drops and 65,000 copies, the floor held. Each planted bug breaks it:
@@ -59,6 +60,11 @@ A fixed 100 ms for answers was a wrong guess: with so many questions the last ca
 | Anybody can sign a charter with their own key and another's token. The heir would take that key for the volume's, and obey its release. | An owner that names another key has those slabs deleted. |
 | Two donors that each hold a request until the other answers a ping wait for ever. | The welcome settles who is at an address. |
 | A write that waits for the disk lies beyond the written end of its slab, and may yet be acknowledged. | The whole slab is copied then. |
+
+## Upgrades
+
+Eight hosts of 2642cefe (two copies, and three) or of 5f660645 (three) were upgraded one at a time, and a donor was wiped after each. An old and a new device had every answer checked throughout.
+There was no wrong byte, no page on local disk and no failed fetch, and protection was whole again within 4.5 s each time.
 
 ## Speed
 

@@ -23,11 +23,12 @@ def search(folder, settings):
     """What Spin says of every state that the model can reach."""
     flags = [f"-D{setting}" for setting in settings.split()]
     subprocess.run(["spin", *flags, "-a", HERE / "leave.pml"], cwd=folder, check=True, capture_output=True)
-    subprocess.run(["gcc", "-O1", "-w", "-DSAFETY", "-DCOLLAPSE", "-DMEMLIM=8000", "-o", "pan", "pan.c"],
+    subprocess.run(["gcc", "-O2", "-w", "-DSAFETY", "-DCOLLAPSE", "-DMEMLIM=16000", "-o", "pan", "pan.c"],
                    cwd=folder, check=True)
-    return subprocess.run(["./pan", "-m1000000", "-w24"], cwd=folder, capture_output=True, text=True).stdout
+    return subprocess.run(["./pan", "-m3000000", "-w27"], cwd=folder, capture_output=True, text=True).stdout
 
 
+@pytest.mark.timeout(900)
 @pytest.mark.parametrize("seeds", [3000, pytest.param(100_000, marks=pytest.mark.long)])
 def test_the_shipped_donors_keep_the_floor(seeds):
     result = referee("leaving_referee", seeds)
@@ -43,6 +44,7 @@ def test_the_referee_catches_a_planted_bug(bug):
 
 
 @pytest.mark.long
+@pytest.mark.timeout(3600)
 @pytest.mark.parametrize("settings", [
     "TICKETS=2 COPIES=2 CRASHES=1",
     "TICKETS=3 COPIES=1 CRASHES=1",
