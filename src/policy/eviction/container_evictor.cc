@@ -64,7 +64,6 @@ ContainerEvictor::~ContainerEvictor() {
 
 Instant ContainerEvictor::step(const Pressure& pressure, Instant now) {
   collect_outcomes(now);
-  makes_room_ = false;
   const uint64_t usage = cgroup_.usage();
   const bool is_spilling = pressure.swapped_bytes != 0;
   if ((pressure.is_limit_soft && pressure.limit < kLeastSoftLimit) ||
@@ -76,22 +75,24 @@ Instant ContainerEvictor::step(const Pressure& pressure, Instant now) {
   } else if (!is_spilling && is_pressed(now)) {
     parts_ = cgroup_.breakdown();  // The first page-out should not wait for the next reading.
   }
-  if (faults_.is_sparse()) {
-    return now + kCountersInterval;
-  }
   const uint64_t free = find_free_bytes(pressure, usage, now);
   const bool may_join =
-      !faults_.is_busy() &&
+      !faults_.is_busy() && !faults_.is_sparse() &&
       (is_spilling || usage + kRoomForJoining <= pressure.limit + parts_.page_cache);
   if (pressure.may_page_out && planner_.resident_bytes() != 0) {
     const uint64_t headroom = headroom_.wanted(pressure.limit, is_spilling);
-    makes_room_ = free >= headroom || make_room(headroom - free, headroom, now);
+    if (free < headroom) {
+      make_room(headroom - free, now);
+    }
     if (is_pressed(now) && may_join && page_outs_.count() + upkeep_.count() == 0) {
       if (const auto join =
               planner_.take_early_join(pressure.limit / 100 * kJoinedEarlyPercent, now)) {
         upkeep_.add(*join, now);
       }
     }
+  }
+  if (faults_.is_sparse()) {
+    return now + kLongestStep;
   }
   if (now >= next_look(pressure.limit, now) && upkeep_.count() < kMostPendingUpkeep) {
     look(may_join, now);
@@ -107,7 +108,9 @@ void ContainerEvictor::collect_outcomes(Instant now) {
     planner_.note_end(advice, outcome.is_huge, now);
   }
   for (const auto& [advice, outcome] : page_outs_.collect()) {
-    planner_.note_end(advice, outcome.is_huge, now);
+    if (advice.kind != Advice::Kind::kPageOutSingly) {
+      planner_.note_end(advice, outcome.is_huge, now);
+    }
     (outcome.is_huge        ? sent_.huge
      : advice.needs_writing ? sent_.small
                             : sent_.clean) += advice.freed_bytes;
@@ -147,22 +150,26 @@ bool ContainerEvictor::is_pressed(Instant now) const {
   return now - pressed_at_ < kPressedFor;
 }
 
-// False if it has run out of victims, and half of the headroom is gone.
-bool ContainerEvictor::make_room(uint64_t lacking, uint64_t headroom, Instant now) {
+void ContainerEvictor::make_room(uint64_t lacking, Instant now) {
   const WrittenPages::Bytes written = written_.count(now);
-  const bool sees_most = planner_.resident_bytes() > (parts_.anonymous + parts_.shared) / 4 * 3;
   while (written.all + page_outs_.freed_bytes() < lacking &&
          written.under_way + page_outs_.freed_bytes() < kMostBytesUnderWay &&
          page_outs_.count() < kMostPendingPageOuts) {
     pressed_at_ = now;
-    const std::optional<Advice> victim =
-        planner_.take_victim(sees_most ? kLeastWorth : kLeastWorthBesideUnseenMemory, now);
+    const std::optional<Advice> victim = take_victim(now);
     if (!victim) {
-      return written.all + page_outs_.freed_bytes() + headroom / 2 >= lacking;
+      return;
     }
     page_outs_.add(*victim, now);
   }
-  return true;
+}
+
+std::optional<Advice> ContainerEvictor::take_victim(Instant now) {
+  const bool sees_most = planner_.resident_bytes() > (parts_.anonymous + parts_.shared) / 4 * 3;
+  if (faults_.is_sparse()) {
+    return sees_most ? page_clock_.take_victim(now) : std::nullopt;
+  }
+  return planner_.take_victim(sees_most ? kLeastWorth : kLeastWorthBesideUnseenMemory, now);
 }
 
 void ContainerEvictor::look(bool may_join, Instant now) {

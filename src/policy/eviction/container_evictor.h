@@ -3,6 +3,7 @@
 #include "policy/eviction/cgroup_regions.h"
 #include "policy/eviction/fault_pattern.h"
 #include "policy/eviction/headroom.h"
+#include "policy/eviction/page_clock.h"
 #include "policy/eviction/pending_advice.h"
 #include "policy/eviction/written_pages.h"
 #include "policy/pressure.h"
@@ -28,8 +29,6 @@ class ContainerEvictor {
 
   // Gives the time at which to call it again.
   Instant step(const Pressure& pressure, Instant now);
-  // False while it leaves the choice of victims to the kernel.
-  bool makes_room() const { return makes_room_; }
   bool is_removed() const { return cgroup_.removed(); }
 
  private:
@@ -46,13 +45,15 @@ class ContainerEvictor {
   void read_counters(Instant now);
   uint64_t find_free_bytes(const Pressure& pressure, uint64_t usage, Instant now);
   bool is_pressed(Instant now) const;
-  bool make_room(uint64_t lacking, uint64_t headroom, Instant now);
+  void make_room(uint64_t lacking, Instant now);
+  std::optional<Advice> take_victim(Instant now);
   void look(bool may_join, Instant now);
   Instant next_look(uint64_t limit, Instant now) const;
 
   const Cgroup cgroup_;
   CgroupRegions regions_;
   Planner planner_{regions_};
+  PageClock page_clock_{regions_};
   Headroom headroom_;
   FaultPattern faults_;
   WrittenPages written_;
@@ -62,7 +63,6 @@ class ContainerEvictor {
   Sent sent_;
   uint64_t peak_ = 0;
   uint64_t taken_by_kernel_ = 0;  // When the present pass began.
-  bool makes_room_ = false;
   Instant counters_read_at_{};
   Instant grew_at_{};
   Instant pressed_at_{};
