@@ -12,14 +12,12 @@ struct Advice {
     kPageOut,
     kPageOutHuge,
     kJoinAndPageOut,
-    kPageOutSingly,  // And clear the bits of the pages that stay.
   };
 
   Kind kind = Kind::kClear;
   RegionId first;
   unsigned regions = 1;  // More only for kClear.
   ChunkSet chunks = kAllChunks;
-  RegionPages pages{};       // Only for kPageOutSingly.
   uint64_t freed_bytes = 0;  // Zero unless it pages out.
   bool needs_writing = false;
 

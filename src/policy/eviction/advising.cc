@@ -47,28 +47,6 @@ std::vector<Written> page_out(const Fd& process, const Pagemap& pagemap, const A
   return written;
 }
 
-// One frame stands for all, or there would be thousands to follow.
-std::vector<Written> page_out_singly(const Fd& process, const Pagemap& pagemap,
-                                     const Advice& advice) {
-  const Pagemap::Entries entries = pagemap.region(advice.first.start);
-  const auto leaves = [&](size_t page) {
-    return page < kRegionPages &&
-           (advice.pages[page / kChunkPages] & bit(page % kChunkPages)) != 0 &&
-           (entries[page] & Pagemap::kPresent) != 0;
-  };
-  Written all;
-  for (size_t first = 0, end = 0; first < kRegionPages; first = ++end) {
-    while (leaves(end)) {
-      all = {entries[end++] & Pagemap::kFrame, all.bytes + kPageSize};
-    }
-    if (end != first) {
-      advise(process, Range::of_pages(advice.first.start + first * kPageSize, end - first),
-             MADV_PAGEOUT);
-    }
-  }
-  return all.bytes != 0 ? std::vector{all} : std::vector<Written>{};
-}
-
 }  // namespace
 
 Outcome carry_out(const Advice& advice) {
@@ -86,9 +64,6 @@ Outcome carry_out(const Advice& advice) {
   outcome.is_huge = advice.kind == Advice::Kind::kPageOutHuge ||
                     (advice.joins() && join(*process, pagemap, range));
   if (advice.kind == Advice::Kind::kJoin) {
-    advise(*process, range, MADV_COLD);
-  } else if (advice.kind == Advice::Kind::kPageOutSingly) {
-    outcome.written = page_out_singly(*process, pagemap, advice);
     advise(*process, range, MADV_COLD);
   } else {
     outcome.written = page_out(*process, pagemap, advice, outcome.is_huge);

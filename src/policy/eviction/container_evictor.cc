@@ -75,9 +75,12 @@ Instant ContainerEvictor::step(const Pressure& pressure, Instant now) {
   } else if (!is_spilling && is_pressed(now)) {
     parts_ = cgroup_.breakdown();  // The first page-out should not wait for the next reading.
   }
+  if (faults_.is_sparse()) {
+    return now + kCountersInterval;
+  }
   const uint64_t free = find_free_bytes(pressure, usage, now);
   const bool may_join =
-      !faults_.is_busy() && !faults_.is_sparse() &&
+      !faults_.is_busy() &&
       (is_spilling || usage + kRoomForJoining <= pressure.limit + parts_.page_cache);
   if (pressure.may_page_out && planner_.resident_bytes() != 0) {
     const uint64_t headroom = headroom_.wanted(pressure.limit, is_spilling);
@@ -90,9 +93,6 @@ Instant ContainerEvictor::step(const Pressure& pressure, Instant now) {
         upkeep_.add(*join, now);
       }
     }
-  }
-  if (faults_.is_sparse()) {
-    return now + kLongestStep;
   }
   if (now >= next_look(pressure.limit, now) && upkeep_.count() < kMostPendingUpkeep) {
     look(may_join, now);
@@ -108,9 +108,7 @@ void ContainerEvictor::collect_outcomes(Instant now) {
     planner_.note_end(advice, outcome.is_huge, now);
   }
   for (const auto& [advice, outcome] : page_outs_.collect()) {
-    if (advice.kind != Advice::Kind::kPageOutSingly) {
-      planner_.note_end(advice, outcome.is_huge, now);
-    }
+    planner_.note_end(advice, outcome.is_huge, now);
     (outcome.is_huge        ? sent_.huge
      : advice.needs_writing ? sent_.small
                             : sent_.clean) += advice.freed_bytes;
@@ -152,24 +150,18 @@ bool ContainerEvictor::is_pressed(Instant now) const {
 
 void ContainerEvictor::make_room(uint64_t lacking, Instant now) {
   const WrittenPages::Bytes written = written_.count(now);
+  const bool sees_most = planner_.resident_bytes() > (parts_.anonymous + parts_.shared) / 4 * 3;
   while (written.all + page_outs_.freed_bytes() < lacking &&
          written.under_way + page_outs_.freed_bytes() < kMostBytesUnderWay &&
          page_outs_.count() < kMostPendingPageOuts) {
     pressed_at_ = now;
-    const std::optional<Advice> victim = take_victim(now);
+    const std::optional<Advice> victim =
+        planner_.take_victim(sees_most ? kLeastWorth : kLeastWorthBesideUnseenMemory, now);
     if (!victim) {
       return;
     }
     page_outs_.add(*victim, now);
   }
-}
-
-std::optional<Advice> ContainerEvictor::take_victim(Instant now) {
-  const bool sees_most = planner_.resident_bytes() > (parts_.anonymous + parts_.shared) / 4 * 3;
-  if (faults_.is_sparse()) {
-    return sees_most ? page_clock_.take_victim(now) : std::nullopt;
-  }
-  return planner_.take_victim(sees_most ? kLeastWorth : kLeastWorthBesideUnseenMemory, now);
 }
 
 void ContainerEvictor::look(bool may_join, Instant now) {

@@ -3,7 +3,6 @@
 #include "policy/eviction/cgroup_regions.h"
 #include "policy/eviction/fault_pattern.h"
 #include "policy/eviction/headroom.h"
-#include "policy/eviction/page_clock.h"
 #include "policy/eviction/pending_advice.h"
 #include "policy/eviction/written_pages.h"
 #include "policy/pressure.h"
@@ -46,14 +45,12 @@ class ContainerEvictor {
   uint64_t find_free_bytes(const Pressure& pressure, uint64_t usage, Instant now);
   bool is_pressed(Instant now) const;
   void make_room(uint64_t lacking, Instant now);
-  std::optional<Advice> take_victim(Instant now);
   void look(bool may_join, Instant now);
   Instant next_look(uint64_t limit, Instant now) const;
 
   const Cgroup cgroup_;
   CgroupRegions regions_;
   Planner planner_{regions_};
-  PageClock page_clock_{regions_};
   Headroom headroom_;
   FaultPattern faults_;
   WrittenPages written_;

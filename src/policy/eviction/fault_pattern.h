@@ -16,7 +16,8 @@ class FaultPattern {
 
   void follow(const Counts& counts, double seconds_since_last);
 
-  // Its pages come back one or two at a time. Single pages are then better victims than chunks.
+  // Its pages come back one or two at a time. The kernel's lists then choose better than chunks
+  // can.
   bool is_sparse() const { return is_sparse_; }
   // Joining a region holds up its process's faults for a millisecond, and would now hold up many.
   bool is_busy() const;

@@ -1,7 +1,6 @@
 #include "policy/eviction/region_history.h"
 
 #include <algorithm>
-#include "policy/knob.h"
 
 namespace spillway::policy {
 namespace {
@@ -58,13 +57,10 @@ void RegionHistory::begin_uses(ChunkSet chunks, Instant now) {
     const Milliseconds idle = stamp(now) - std::exchange(used_at_[chunk], stamp(now));
     if ((known_ & bit(chunk)) == 0) {
       interval_[chunk] = {};
-    } else if ((out_of_phase_ & bit(chunk)) != 0) {
-      interval_[chunk] = std::max(idle, interval_[chunk] * 3 / 4);
     } else {
       interval_[chunk] = idle > kSameUse ? idle : interval_[chunk] * 3 / 4;
     }
   }
-  out_of_phase_ &= ~chunks;
 }
 
 // A set bit hides all uses but the first. If it has been set for long, the last may be just now.
@@ -72,7 +68,7 @@ void RegionHistory::end_uses(ChunkSet chunks, Instant now) {
   for (const unsigned chunk : SetBits(chunks)) {
     if (stamp(now) - used_at_[chunk] > interval_[chunk] / 2) {
       used_at_[chunk] = stamp(now);
-      if (KNOB("PHASE", 0)) out_of_phase_ |= bit(chunk); else interval_[chunk] = {};
+      interval_[chunk] = {};
     }
   }
 }
@@ -106,9 +102,6 @@ bool RegionHistory::is_densely_used() const {
 Duration RegionHistory::likely_rest(unsigned chunk, Instant now) const {
   const Duration idle = stamp(now) - used_at_[chunk];
   const Duration interval = interval_[chunk];
-  if (idle < interval && (out_of_phase_ & bit(chunk)) != 0) {
-    return idle / 4;
-  }
   return idle < interval ? interval - idle + idle / 4 : 2 * (idle - interval) + interval / 4;
 }
 

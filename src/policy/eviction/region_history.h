@@ -41,7 +41,6 @@ class RegionHistory {
 
   std::array<Milliseconds, kRegionChunks> used_at_{};
   std::array<Milliseconds, kRegionChunks> interval_{};  // Between its last two uses, or zero.
-  ChunkSet out_of_phase_ = 0;  // Their last use was at some time before `used_at_`.
   ChunkSet known_ = 0;
   ChunkSet present_ = 0;
   ChunkSet accessed_ = 0;

@@ -12,7 +12,7 @@ constexpr unsigned kFewestPages = 4;
 constexpr double kLongRunPages = 96;
 // Beside a huge page, which needs one write and one shootdown.
 constexpr double kCleanWeight = 2;
-constexpr double kSmallDirtyWeight = 0.3;
+constexpr double kSmallDirtyWeight = 0.15;
 
 // Whether a huge page in its place would need no page from swap, and no more memory. A hole that
 // was filled would count toward the container's total for good.
