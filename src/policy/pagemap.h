@@ -35,6 +35,14 @@ class Pagemap {
   uint64_t entry(uintptr_t address) const { return entries_from<1>(address).front(); }
   Entries region(uintptr_t start) const { return entries_from<kRegionPages>(start); }
 
+  static RegionPages pages_with(const Entries& entries, uint64_t flag) {
+    RegionPages pages{};
+    for (size_t page = 0; page < entries.size(); ++page) {
+      pages[page / kChunkPages] |= (entries[page] & flag) != 0 ? bit(page % kChunkPages) : 0;
+    }
+    return pages;
+  }
+
  private:
   Fd file_;
 };

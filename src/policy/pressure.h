@@ -15,7 +15,6 @@ struct Pressure {
   bool is_limit_soft = false;
   uint64_t swapped_bytes = 0;
   bool may_page_out = true;
-  bool leaves_in_runs = false;  // Eviction chooses its victims, and not the kernel.
 };
 
 // By the paths of their cgroups.

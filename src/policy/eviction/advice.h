@@ -20,7 +20,6 @@ struct Advice {
   ChunkSet chunks = kAllChunks;
   uint64_t freed_bytes = 0;  // Zero unless it pages out.
   bool needs_writing = false;
-  int why = 0;
 
   bool joins() const { return kind == Kind::kJoin || kind == Kind::kJoinAndPageOut; }
 };

@@ -1,7 +1,6 @@
 #include "policy/eviction/advising.h"
 
 #include <algorithm>
-#include <mutex>
 
 #include "container/advice.h"
 #include "os/pidfd.h"
@@ -16,30 +15,13 @@ constexpr int kAdviceCollapse = 25;  // MADV_COLLAPSE, which the C library lacks
 constexpr unsigned kMostDirtyChunksAtOnce = 2;
 
 // Joining would copy the pages that a fork shares, fetch those in swap, and fill holes.
-bool join(pid_t pid, const Fd& process, const Pagemap& pagemap, Range region) {
+bool join(const Fd& process, const Pagemap& pagemap, Range region) {
   const Pagemap::Entries entries = pagemap.region(region.start);
   constexpr uint64_t kOwn = Pagemap::kPresent | Pagemap::kMappedOnlyHere;
   const auto is_own = [](uint64_t entry) {
-    return (KNOB("HOLES", 0) && (entry & (Pagemap::kPresent | Pagemap::kSwapped)) == 0) || (entry & (kOwn | Pagemap::kFileOrShared)) == kOwn;
+    return (entry & (kOwn | Pagemap::kFileOrShared)) == kOwn;
   };
-  if (!std::ranges::all_of(entries, is_own)) {
-    if (!KNOB("JSW", 0) || !std::ranges::all_of(entries, [&](uint64_t entry) { return is_own(entry) || (entry & Pagemap::kSwapped) != 0; })) { ++XX[4]; return false; }
-    advise(process, region, MADV_WILLNEED);
-    ++XX[8];
-    const Fd memory = open_or_nothing(proc_path(pid, "mem"), O_RDONLY);
-    for (size_t page = 0; page < kRegionPages; ++page) {
-      std::byte ignored;
-      if (!is_own(entries[page])) read_at(memory, &ignored, 1, region.start + page * kPageSize);
-    }
-  }
-  static std::mutex one;
-  std::unique_lock lock(one, std::defer_lock);
-  if (KNOB("ONEJOIN", 0)) lock.lock();
-  for (int tries = KNOB("JTRY", 1); tries-- > 0;) {
-    if (advise(process, region, kAdviceCollapse)) return true;
-    ++XX[errno == EAGAIN ? 5 : errno == EBUSY ? 6 : 7];
-  }
-  return false;
+  return std::ranges::all_of(entries, is_own) && advise(process, region, kAdviceCollapse);
 }
 
 std::vector<Written> page_out(const Fd& process, const Pagemap& pagemap, const Advice& advice,
@@ -49,19 +31,15 @@ std::vector<Written> page_out(const Fd& process, const Pagemap& pagemap, const A
       advice.needs_writing ? pagemap.region(start) : Pagemap::Entries{};
   const unsigned most = advice.needs_writing && !is_huge ? kMostDirtyChunksAtOnce : kRegionChunks;
   std::vector<Written> written;
-  for (uint64_t left = is_huge ? kAllChunks : advice.chunks; left != 0;) {
-    const unsigned first = std::countr_zero(left);
-    const unsigned count = std::min<unsigned>(std::countr_one(left >> first), most);
-    left &= ~low_bits(first + count);
+  for (const Range run : runs_of(is_huge ? kAllChunks : advice.chunks, start, most)) {
     Written piece;
     for (const uint64_t entry :
-         std::span(entries).subspan(first * kChunkPages, count * kChunkPages)) {
+         std::span(entries).subspan((run.start - start) / kPageSize, run.pages())) {
       if ((entry & Pagemap::kPresent) != 0) {
         piece = {entry & Pagemap::kFrame, piece.bytes + kPageSize};
       }
     }
-    advise(process, Range::of_pages(start + first * kChunkBytes, count * kChunkPages),
-           MADV_PAGEOUT);
+    advise(process, run, MADV_PAGEOUT);
     if (piece.bytes != 0) {
       written.push_back(piece);
     }
@@ -84,7 +62,7 @@ Outcome carry_out(const Advice& advice) {
   }
   const Pagemap pagemap(advice.first.process);
   outcome.is_huge = advice.kind == Advice::Kind::kPageOutHuge ||
-                    (advice.joins() && join(advice.first.process, *process, pagemap, range));
+                    (advice.joins() && join(*process, pagemap, range));
   if (advice.kind == Advice::Kind::kJoin) {
     advise(*process, range, MADV_COLD);
   } else {

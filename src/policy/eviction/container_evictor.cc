@@ -50,12 +50,10 @@ ContainerEvictor::ContainerEvictor(Cgroup cgroup, EvictionTools& tools)
       regions_(cgroup_, tools.tables, tools.frames),
       written_(tools.frames),
       page_outs_(tools.page_outs),
-      upkeep_(tools.upkeep), drops_(tools.upkeep) {}
+      upkeep_(tools.upkeep) {}
 
 ContainerEvictor::~ContainerEvictor() {
   if (sent_.all() != 0) {
-    dump_ev();
-    spdlog::info("XX map{} gone{} fet{} used{} jx{}/{}/{}/{} jsw{} sm{}/{}/{} fg{} urg{}", XX[0] / 256, +XX[1], XX[2] / 256, XX[3] / 256, +XX[4], +XX[5], +XX[6], +XX[7], +XX[8], XX[9] / 256, XX[10] / 256, XX[11] / 256, XX[12] >> 20, XX[13] >> 20);
     spdlog::info(
         "the policy paged out {} MiB of huge pages, {} of clean ones and {} of others for {}; the "
         "kernel chose {}",
@@ -66,7 +64,6 @@ ContainerEvictor::~ContainerEvictor() {
 
 Instant ContainerEvictor::step(const Pressure& pressure, Instant now) {
   collect_outcomes(now);
-  makes_room_ = false;
   const uint64_t usage = cgroup_.usage();
   const bool is_spilling = pressure.swapped_bytes != 0;
   if ((pressure.is_limit_soft && pressure.limit < kLeastSoftLimit) ||
@@ -78,7 +75,7 @@ Instant ContainerEvictor::step(const Pressure& pressure, Instant now) {
   } else if (!is_spilling && is_pressed(now)) {
     parts_ = cgroup_.breakdown();  // The first page-out should not wait for the next reading.
   }
-  if (faults_.is_sparse() || KNOB("NOEV", 0)) {
+  if (faults_.is_sparse()) {
     return now + kCountersInterval;
   }
   const uint64_t free = find_free_bytes(pressure, usage, now);
@@ -87,10 +84,12 @@ Instant ContainerEvictor::step(const Pressure& pressure, Instant now) {
       (is_spilling || usage + kRoomForJoining <= pressure.limit + parts_.page_cache);
   if (pressure.may_page_out && planner_.resident_bytes() != 0) {
     const uint64_t headroom = headroom_.wanted(pressure.limit, is_spilling);
-    makes_room_ = free >= headroom || make_room(headroom - free, headroom, now);
-    if ((is_pressed(now) || (is_spilling && KNOB("EARLY", 0))) && may_join && page_outs_.count() + upkeep_.count() == 0) {
+    if (free < headroom) {
+      make_room(headroom - free, now);
+    }
+    if (is_pressed(now) && may_join && page_outs_.count() + upkeep_.count() == 0) {
       if (const auto join =
-              planner_.take_early_join(pressure.limit / 100 * KNOB("EARLYP", 10), now)) {
+              planner_.take_early_join(pressure.limit / 100 * kJoinedEarlyPercent, now)) {
         upkeep_.add(*join, now);
       }
     }
@@ -105,10 +104,6 @@ Instant ContainerEvictor::step(const Pressure& pressure, Instant now) {
 }
 
 void ContainerEvictor::collect_outcomes(Instant now) {
-  for (const auto& [advice, outcome] : drops_.collect()) {
-    planner_.note_end(advice, outcome.is_huge, now);
-    sent_.clean += advice.freed_bytes;
-  }
   for (const auto& [advice, outcome] : upkeep_.collect()) {
     planner_.note_end(advice, outcome.is_huge, now);
   }
@@ -117,8 +112,6 @@ void ContainerEvictor::collect_outcomes(Instant now) {
     (outcome.is_huge        ? sent_.huge
      : advice.needs_writing ? sent_.small
                             : sent_.clean) += advice.freed_bytes;
-    if (!outcome.is_huge && advice.needs_writing) XX[9 + advice.why] += advice.freed_bytes / kPageSize;
-    ev(outcome.is_huge ? 4 : advice.needs_writing ? 5 : 6, advice.first.start);
     for (const Written& piece : outcome.written) {
       written_.add(piece, now);
     }
@@ -155,27 +148,20 @@ bool ContainerEvictor::is_pressed(Instant now) const {
   return now - pressed_at_ < kPressedFor;
 }
 
-// False if it has run out of victims, and half of the headroom is gone.
-bool ContainerEvictor::make_room(uint64_t lacking, uint64_t headroom, Instant now) {
+void ContainerEvictor::make_room(uint64_t lacking, Instant now) {
   const WrittenPages::Bytes written = written_.count(now);
-  while (KNOB("URGENT", 0) && written.all - written.under_way + headroom + drops_.freed_bytes() < lacking + headroom * KNOB("URGENT", 0) && drops_.count() < 32) {
-    const std::optional<Advice> victim = planner_.take_clean_victim(kLeastWorth * 5, now);
-    if (!victim) break;
-    XX[13] += victim->freed_bytes;
-    drops_.add(*victim, now - 50ms);
-  }
   const bool sees_most = planner_.resident_bytes() > (parts_.anonymous + parts_.shared) / 4 * 3;
   while (written.all + page_outs_.freed_bytes() < lacking &&
-         written.under_way + page_outs_.freed_bytes() < KNOB("WAY", 32) * kMiB &&
+         written.under_way + page_outs_.freed_bytes() < kMostBytesUnderWay &&
          page_outs_.count() < kMostPendingPageOuts) {
     pressed_at_ = now;
-    const std::optional<Advice> victim = planner_.take_victim(sees_most ? kLeastWorth : kLeastWorthBesideUnseenMemory, now);
+    const std::optional<Advice> victim =
+        planner_.take_victim(sees_most ? kLeastWorth : kLeastWorthBesideUnseenMemory, now);
     if (!victim) {
-      return written.all + page_outs_.freed_bytes() + headroom / 2 >= lacking;
+      return;
     }
     page_outs_.add(*victim, now);
   }
-  return true;
 }
 
 void ContainerEvictor::look(bool may_join, Instant now) {

@@ -28,8 +28,6 @@ class ContainerEvictor {
 
   // Gives the time at which to call it again.
   Instant step(const Pressure& pressure, Instant now);
-  // False while it leaves the choice of victims to the kernel.
-  bool makes_room() const { return makes_room_; }
   bool is_removed() const { return cgroup_.removed(); }
 
  private:
@@ -46,7 +44,7 @@ class ContainerEvictor {
   void read_counters(Instant now);
   uint64_t find_free_bytes(const Pressure& pressure, uint64_t usage, Instant now);
   bool is_pressed(Instant now) const;
-  bool make_room(uint64_t lacking, uint64_t headroom, Instant now);
+  void make_room(uint64_t lacking, Instant now);
   void look(bool may_join, Instant now);
   Instant next_look(uint64_t limit, Instant now) const;
 
@@ -58,12 +56,10 @@ class ContainerEvictor {
   WrittenPages written_;
   PendingAdvice page_outs_;
   PendingAdvice upkeep_;
-  PendingAdvice drops_;
   MemoryBreakdown parts_;
   Sent sent_;
   uint64_t peak_ = 0;
   uint64_t taken_by_kernel_ = 0;  // When the present pass began.
-  bool makes_room_ = false;
   Instant counters_read_at_{};
   Instant grew_at_{};
   Instant pressed_at_{};

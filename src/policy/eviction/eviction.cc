@@ -38,16 +38,6 @@ class Evictors {
     return next;
   }
 
-  std::set<Path> making_room() const {
-    std::set<Path> paths;
-    for (const auto& [path, served] : served_) {
-      if (served.evictor && served.evictor->makes_room()) {
-        paths.insert(path);
-      }
-    }
-    return paths;
-  }
-
  private:
   struct Served {
     std::unique_ptr<ContainerEvictor> evictor;
@@ -86,11 +76,6 @@ void Eviction::serve(Containers containers) {
   }
 }
 
-bool Eviction::makes_room_in(const Path& cgroup) const {
-  const std::lock_guard lock(mutex_);
-  return making_room_.contains(cgroup);
-}
-
 bool Eviction::await_containers() {
   std::unique_lock lock(mutex_);
   changed_.wait(lock, [this] { return stopping_ || !containers_.empty(); });
@@ -98,16 +83,15 @@ bool Eviction::await_containers() {
 }
 
 // None once it is stopping.
-Containers Eviction::exchange(std::set<Path> making_room) {
+Containers Eviction::containers() {
   const std::lock_guard lock(mutex_);
-  making_room_ = std::move(making_room);
   return stopping_ ? Containers{} : containers_;
 }
 
 Status Eviction::work() {
   run_promptly(0);
   AdviceQueue page_outs("evictor", std::min(usable_cpus(), kMostEvictorThreads));
-  AdviceQueue upkeep("ager", KNOB("AGERS", 2));
+  AdviceQueue upkeep("ager", std::min(usable_cpus(), kMostUpkeepThreads));
   if (!await_containers()) {
     return {};
   }
@@ -117,7 +101,7 @@ Status Eviction::work() {
   PollPacer pacer;
   while (await_containers()) {
     Evictors evictors(tools);
-    for (Containers served; !(served = exchange(evictors.making_room())).empty();) {
+    for (Containers served; !(served = containers()).empty();) {
       const Duration before = thread_cpu_time();
       const Instant next = evictors.step(served);
       const Duration rest =

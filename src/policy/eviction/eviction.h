@@ -2,7 +2,6 @@
 
 #include <condition_variable>
 #include <mutex>
-#include <set>
 #include <thread>
 
 #include "base/result.h"
@@ -19,8 +18,6 @@ class Eviction {
   ~Eviction();
 
   void serve(Containers containers);
-  // False while it leaves the choice of this container's victims to the kernel.
-  bool makes_room_in(const Path& cgroup) const;
 
   // Whether it can work on this host, with the caller's privileges.
   static Status check();
@@ -29,12 +26,11 @@ class Eviction {
   // These belong to the thread.
   Status work();
   bool await_containers();
-  Containers exchange(std::set<Path> making_room);
+  Containers containers();
 
-  mutable std::mutex mutex_;
+  std::mutex mutex_;
   std::condition_variable changed_;
   Containers containers_;
-  std::set<Path> making_room_;
   bool stopping_ = false;
   std::thread thread_;
 };

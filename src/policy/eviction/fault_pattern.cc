@@ -1,7 +1,6 @@
 #include "policy/eviction/fault_pattern.h"
 
 #include <utility>
-#include "policy/knob.h"
 
 namespace spillway::policy {
 namespace {
@@ -36,7 +35,7 @@ void FaultPattern::follow(const Counts& counts, double seconds_since_last) {
 }
 
 bool FaultPattern::is_busy() const {
-  return faults_per_second_ > KNOB("BUSY", 20000);
+  return faults_per_second_ > kBusyFaultsPerSecond;
 }
 
 }  // namespace spillway::policy

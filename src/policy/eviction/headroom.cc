@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/size.h"
-#include "policy/knob.h"
 
 namespace spillway::policy {
 namespace {
@@ -27,8 +26,8 @@ void Headroom::follow(uint64_t taken, double seconds_since_last) {
 }
 
 uint64_t Headroom::wanted(uint64_t limit, bool is_spilling) const {
-  const auto soon = static_cast<uint64_t>(bytes_per_second_ * KNOB("HEAD", 50) / 1000);
-  return std::clamp(is_spilling ? std::max<uint64_t>(soon, limit * KNOB("FLOOR", 0) / 100) : 0, limit / kLeastHeadroomDivisor,
+  const auto soon = static_cast<uint64_t>(bytes_per_second_ * to_seconds(kHeadroomLastsFor));
+  return std::clamp(is_spilling ? soon : 0, limit / kLeastHeadroomDivisor,
                     limit / kMostHeadroomDivisor);
 }
 

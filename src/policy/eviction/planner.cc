@@ -125,21 +125,6 @@ std::optional<Advice> Planner::take_victim(Duration least_worth, Instant now) {
   return std::nullopt;
 }
 
-std::optional<Advice> Planner::take_clean_victim(Duration least_worth, Instant now) {
-  for (size_t i = ranked_.size(); i-- > 0 && ranked_[i].worth >= least_worth;) {
-    if (ranked_[i].advice.needs_writing) continue;
-    const Victim ranked = ranked_[i];
-    ranked_.erase(ranked_.begin() + i);
-    Region& region = regions_.at(ranked.advice.first);
-    if (!region.is_busy && refresh(ranked.advice.first, region, now) && region.victim &&
-        !region.victim->advice.needs_writing && region.victim->worth >= ranked.worth / 2) {
-      region.is_busy = true;
-      return std::exchange(region.victim, std::nullopt)->advice;
-    }
-  }
-  return std::nullopt;
-}
-
 std::optional<Advice> Planner::take_early_join(uint64_t bytes, Instant now) {
   uint64_t passed = 0;
   for (auto each = ranked_.rbegin();

@@ -37,7 +37,6 @@ class Planner {
 
   // The best, unless it is worth less than `least_worth`.
   std::optional<Advice> take_victim(Duration least_worth, Instant now);
-  std::optional<Advice> take_clean_victim(Duration least_worth, Instant now);
   // One that will have to be joined when it leaves, among the first `bytes` to go.
   std::optional<Advice> take_early_join(uint64_t bytes, Instant now);
   void note_end(const Advice& advice, bool is_huge, Instant now);

@@ -58,10 +58,6 @@ void RegionHistory::begin_uses(ChunkSet chunks, Instant now) {
     if ((known_ & bit(chunk)) == 0) {
       interval_[chunk] = {};
     } else {
-      if (idle > kSameUse) {
-        const bool is_regular = idle < interval_[chunk] * KNOB("CONF", 0) && interval_[chunk] < idle * KNOB("CONF", 0);
-        regular_ = is_regular ? regular_ | bit(chunk) : regular_ & ~bit(chunk);
-      }
       interval_[chunk] = idle > kSameUse ? idle : interval_[chunk] * 3 / 4;
     }
   }
@@ -106,7 +102,6 @@ bool RegionHistory::is_densely_used() const {
 Duration RegionHistory::likely_rest(unsigned chunk, Instant now) const {
   const Duration idle = stamp(now) - used_at_[chunk];
   const Duration interval = interval_[chunk];
-  if (KNOB("CONF", 0) && (regular_ & bit(chunk)) == 0) return 2 * idle;
   return idle < interval ? interval - idle + idle / 4 : 2 * (idle - interval) + interval / 4;
 }
 

@@ -41,7 +41,6 @@ class RegionHistory {
 
   std::array<Milliseconds, kRegionChunks> used_at_{};
   std::array<Milliseconds, kRegionChunks> interval_{};  // Between its last two uses, or zero.
-  ChunkSet regular_ = 0;
   ChunkSet known_ = 0;
   ChunkSet present_ = 0;
   ChunkSet accessed_ = 0;

@@ -2,10 +2,8 @@
 
 #include <sys/types.h>
 
-#include <bit>
 #include <compare>
 
-#include "base/bits.h"
 #include "policy/region.h"
 
 namespace spillway::policy {
@@ -29,23 +27,5 @@ struct RegionSample {
   RegionPages accessed{};  // Since that bit was last cleared, by us or by the kernel.
   RegionPages swapped{};
 };
-
-// How many pages are in these chunks.
-inline unsigned count_pages(const RegionPages& pages, ChunkSet chunks = kAllChunks) {
-  unsigned count = 0;
-  for (const unsigned chunk : SetBits(chunks)) {
-    count += std::popcount(pages[chunk]);
-  }
-  return count;
-}
-
-// The chunks that have any.
-inline ChunkSet chunks_with(const RegionPages& pages) {
-  ChunkSet chunks = 0;
-  for (size_t chunk = 0; chunk < kRegionChunks; ++chunk) {
-    chunks |= static_cast<ChunkSet>(pages[chunk] != 0) << chunk;
-  }
-  return chunks;
-}
 
 }  // namespace spillway::policy

@@ -1,7 +1,6 @@
 #include "policy/eviction/victim.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace spillway::policy {
 namespace {
@@ -13,12 +12,12 @@ constexpr unsigned kFewestPages = 4;
 constexpr double kLongRunPages = 96;
 // Beside a huge page, which needs one write and one shootdown.
 constexpr double kCleanWeight = 2;
-constexpr double kSmallDirtyWeight = 0.5;
+constexpr double kSmallDirtyWeight = 0.15;
 
 // Whether a huge page in its place would need no page from swap, and no more memory. A hole that
 // was filled would count toward the container's total for good.
 bool is_joinable(const RegionSample& sample) {
-  return !sample.is_huge && count_pages(sample.present) + (KNOB("JSW", 0) ? count_pages(sample.swapped) : 0) + (KNOB("JSW", 0) || count_pages(sample.swapped) == 0 ? KNOB("HOLES", 0) : 0) >= kRegionPages;
+  return !sample.is_huge && count_pages(sample.present) == kRegionPages;
 }
 
 std::optional<Victim> price(RegionId id, const RegionSample& sample, ChunkSet chunks, Duration rest,
@@ -38,21 +37,15 @@ std::optional<Victim> price(RegionId id, const RegionSample& sample, ChunkSet ch
   if (sample.is_huge) {
     advice.kind = Advice::Kind::kPageOutHuge;
   }
-  if (may_join && is_joinable(sample) && pages + kRegionPages - count_pages(sample.present) >= kNearlyAllPages &&
-      dirty >= kFewestDirtyPagesToJoin + count_pages(sample.swapped) / 8) {
+  if (may_join && is_joinable(sample) && pages >= kNearlyAllPages &&
+      dirty >= kFewestDirtyPagesToJoin) {
     advice.kind = Advice::Kind::kJoinAndPageOut;
     advice.needs_writing = true;
-    weight *= KNOB("JOINW", 1);
   } else if (!advice.needs_writing) {
-    weight *= KNOB("CLEANW", 2);
+    weight *= kCleanWeight;
   } else if (!sample.is_huge) {
-    weight *= KNOB("SMALLW", 0.15);
+    weight *= kSmallDirtyWeight;
   }
-  if (KNOB("SPREAD", 0) && advice.kind != Advice::Kind::kPageOut) {
-    const double place = std::fmod(static_cast<double>(id.start / kRegionBytes) * 0.6180339887, 1.0);
-    weight *= std::pow(KNOB("SPREAD", 0), 0.3 - place);
-  }
-  advice.why = count_pages(sample.present) == kRegionPages ? 0 : count_pages(sample.present) + count_pages(sample.swapped) == kRegionPages ? 1 : 2;
   return Victim{advice, std::chrono::duration_cast<Duration>(rest * weight)};
 }
 

@@ -31,7 +31,6 @@ WrittenPages::Bytes WrittenPages::count(Instant now) {
 
 void WrittenPages::forget_those_before(Instant time) {
   while (!entries_.empty() && entries_.back().time < time) {
-    XX[12] += entries_.back().piece.bytes;
     entries_.pop_back();
   }
 }

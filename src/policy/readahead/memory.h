@@ -4,6 +4,7 @@
 
 #include "container/range.h"
 #include "policy/readahead/fault.h"
+#include "policy/readahead/unused_pages.h"
 #include "policy/region.h"
 
 namespace spillway::policy {
@@ -18,11 +19,8 @@ class Memory {
   virtual RegionPages swapped_pages(const Fault& near, uintptr_t region_start) = 0;
   // Starts to read what is in swap of that range, beginning nearest to `fault`.
   virtual void fetch(pid_t process, Range range, uintptr_t fault) = 0;
-  virtual bool has_ample_room() = 0;
-  // Maps those of these fetched pages that are still unused. No advice reaches a page that is not
-  // mapped, so they would stay while better pages leave. `used` are the chunks that were seen in use.
-  virtual void map_unused(pid_t process, uintptr_t region_start, const RegionPages& fetched,
-                          ChunkSet used) = 0;
+  // Lets those that are still unused leave like any others.
+  virtual void give_up(const FetchedPages& fetched) = 0;
 };
 
 }  // namespace spillway::policy

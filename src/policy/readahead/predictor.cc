@@ -8,8 +8,6 @@ namespace {
 // An epoch lasts while this share of what is in swap comes in. A predicted page has two epochs to
 // be used, so under random access about an eighth of them are, by chance.
 constexpr uint64_t kEpochsToReadAll = 16;
-// What has left together is seldom used at random, and gets longer.
-constexpr uint64_t kEpochsToReadAllRuns = 6;
 constexpr uint64_t kShortestEpochPages = 4 * kMiB / kPageSize;
 constexpr uint64_t kLongestEpochPages = 256 * kMiB / kPageSize;
 constexpr uint64_t kEpochsToSettle = 2;
@@ -41,12 +39,10 @@ Predictor::Predictor(Memory& memory) : memory_(memory), epoch_pages_(kShortestEp
 }
 
 void Predictor::set_pressure(const Pressure& pressure) {
-  const uint64_t epochs = pressure.leaves_in_runs ? KNOB("EPOCHS", 16) : kEpochsToReadAll;
   const uint64_t swapped = pressure.swapped_bytes / kPageSize;
-  clock_ += KNOB("ADOPT", 1) ? minus_or_zero(swapped, std::exchange(swapped_pages_, swapped)) : 0;
+  epoch_pages_ = std::clamp(swapped / kEpochsToReadAll, kShortestEpochPages, kLongestEpochPages);
+  clock_ += minus_or_zero(swapped, std::exchange(swapped_pages_, swapped));
   catch_up_with_clock();
-  epoch_pages_ = std::clamp(pressure.swapped_bytes / kPageSize / epochs, kShortestEpochPages,
-                            kLongestEpochPages);
 }
 
 Predictor::Region* Predictor::find(pid_t process, uint64_t region) {
@@ -74,20 +70,12 @@ bool Predictor::note(const Fault& fault) {
     return false;
   }
   const bool was_fetched = note_use(*region, fault);
-  ev(fault.is_major ? (was_fetched ? 1 : 0) : 2, fault.address);
   const auto chunk = static_cast<uint32_t>(bit(fault.address % kRegionBytes / kChunkBytes));
   if ((region->used.current & chunk) == 0) {
     region->used.current |= chunk;
-    for (size_t size = 0; size < KNOB("SIZES", 4); ++size) {
+    for (size_t size = 0; size < kBlockChunks.size(); ++size) {
       for (const Side side : {Side::kHere, Side::kNext, Side::kPrevious}) {
         consider(fault, size, side);
-      }
-    }
-    const int reach = KNOB("ROOMY", 0);
-    if (reach != 0 && (fault.is_major || was_fetched)) {
-      for (int step = 0; step <= 2 * reach && memory_.has_ample_room(); ++step) {
-        predict(fault, {.rule = &roomy_, .is_fetched = true, .time = clock_, .process = fault.process,
-                        .region = number + (step % 2 ? (step + 1) / 2 : -step / 2), .chunks = kAllChunks});
       }
     }
   }
@@ -192,7 +180,6 @@ void Predictor::predict(const Fault& fault, Prediction prediction) {
   prediction.rule->note_prediction(prediction.pages);
   region.predictions.push_back(&predictions_.emplace_back(prediction));
   if (prediction.is_fetched) {
-    ev(3, prediction.range.start);
     memory_.fetch(fault.process, prediction.range, fault.address);
     clock_ += prediction.pages;
   }
@@ -223,10 +210,9 @@ void Predictor::catch_up_with_clock() {
 
 void Predictor::settle(const Prediction& prediction) {
   std::erase(find(prediction.process, prediction.region)->predictions, &prediction);
-  if (prediction.is_fetched && KNOB("ADOPT", 1)) {
-    XX[2] += prediction.pages; XX[3] += std::min(prediction.used, prediction.pages);
-    memory_.map_unused(prediction.process, prediction.region * kRegionBytes, prediction.unseen,
-                       prediction.used_chunks);
+  if (prediction.is_fetched) {
+    memory_.give_up({prediction.process, prediction.region * kRegionBytes, prediction.unseen,
+                     prediction.used_chunks});
   }
   prediction.rule->note_end(prediction.used, minus_or_zero(prediction.pages, prediction.used));
 }

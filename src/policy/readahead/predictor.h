@@ -19,7 +19,8 @@ namespace spillway::policy {
 // rule is followed for as long as enough of the pages that it predicts are used. So scans in either
 // direction, by one thread or many, and dense use in any order are all the same case.
 //
-// Its clock counts the pages that come in, so it serves slow and quick programs alike.
+// Its clock counts the pages that come in, and the growth of what is in swap, so it serves slow and
+// quick programs alike.
 class Predictor {
  public:
   explicit Predictor(Memory& memory);
@@ -29,7 +30,7 @@ class Predictor {
   bool note(const Fault& fault);
 
  private:
-  static constexpr std::array<size_t, 5> kBlockChunks{2, 8, 32, 128, 512};
+  static constexpr std::array<size_t, 4> kBlockChunks{2, 8, 32, 128};
   enum class Side : uint8_t { kHere, kNext, kPrevious };
   static constexpr size_t kSides = 3;
   static constexpr size_t kEvidenceLevels = 6;  // Each has half as much as the one before.
@@ -87,7 +88,6 @@ class Predictor {
   Memory& memory_;
   uint64_t epoch_pages_;
   uint64_t swapped_pages_ = 0;
-  Rule roomy_{512};
   uint64_t clock_ = 0;
   uint64_t epoch_ = 0;
   uint64_t epoch_began_ = 0;

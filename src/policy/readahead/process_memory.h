@@ -20,10 +20,7 @@ class ProcessMemory : public Memory {
   // It waits while the process changes its mappings.
   RegionPages swapped_pages(const Fault& near, uintptr_t region_start) override;
   void fetch(pid_t process, Range range, uintptr_t fault) override;
-  bool has_ample_room() override;
-  uint64_t limit = 0; bool ample = false; Instant room_at{};
-  void map_unused(pid_t process, uintptr_t region_start, const RegionPages& fetched,
-                  ChunkSet used) override;
+  void give_up(const FetchedPages& fetched) override;
 
  private:
   struct Fetcher;

@@ -6,7 +6,6 @@
 
 #include "base/text.h"
 #include "os/file.h"
-#include "policy/knob.h"
 
 namespace spillway::policy {
 namespace {
@@ -39,7 +38,7 @@ void QueueRoom::find_devices() {
 
 bool QueueRoom::is_there() const {
   return std::ranges::all_of(
-      counts_, [](const Fd& file) { return first_number_in(file) <= KNOB("UNDERWAY", 40); });
+      counts_, [](const Fd& file) { return first_number_in(file) <= kMostReadsUnderWay; });
 }
 
 bool QueueRoom::merges() const {

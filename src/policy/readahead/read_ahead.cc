@@ -36,7 +36,6 @@ class Dispatcher {
     for (const auto& [cgroup, pressure] : containers) {
       const auto [entry, is_new] = served_.try_emplace(cgroup, cgroup, fetches_);
       entry->second.memory.set_soft_limit(pressure.is_limit_soft ? pressure.limit : 0);
-      entry->second.memory.limit = pressure.limit;
       entry->second.predictor.set_pressure(pressure);
       has_changed |= is_new;
     }
@@ -102,7 +101,7 @@ struct ReadAhead::Shared {
 
   Status work() {
     run_promptly(0);
-    const size_t threads = KNOB("FETCHERS", 4);
+    const size_t threads = std::min(usable_cpus(), kMostFetchers);
     AdviceQueue fetches("fetcher", threads);
     while (await_containers()) {
       TRY_ASSIGN(FaultFeed feed, FaultFeed::open());

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include "policy/knob.h"
 
 namespace spillway::policy {
 namespace {
@@ -23,7 +22,7 @@ Rule::Rule(uint64_t block_pages)
     : block_pages_(static_cast<double>(block_pages)), trial_allowance_(block_pages_) {}
 
 Rule::Standing Rule::standing() const {
-  const double least_share = std::clamp(1 - kWastedPagesPerBlock / block_pages_, KNOB("LEAST", 0.3), KNOB("MOSTSH", 1));
+  const double least_share = std::max(kLeastShareUsed, 1 - kWastedPagesPerBlock / block_pages_);
   const double most_open = std::max(used_, static_cast<double>(open_used_)) * kMostOpenOverUsed;
   if (used_ >= settled_ * least_share &&
       static_cast<double>(open_unused_) + block_pages_ <= most_open) {
