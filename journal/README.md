@@ -53,6 +53,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [no-page-can-leave](no-page-can-leave.md) | Why `memory.max` stands at the total, and why cgroup v1 freezes a container when swap is full. |
 | [reclaim-ahead](reclaim-ahead.md) | How much the adviser keeps free, with how many threads, and what that has and has not gained. |
 | [policy](policy.md) | Choosing what leaves from page tables, what each change gave, and the levers not yet tried. |
+| [unused-fetches](unused-fetches.md) | Letting fetched pages leave again, a replay of real page tables, and the levers that gave nothing. |
 | [swap-read-ahead](swap-read-ahead.md) | Reading ahead, paging out behind loops and early aging under the swap engine, each with its gain. |
 | [renewing-areas](renewing-areas.md) | Freeing dead pages where no sweep can, with `swapoff` and `swapon`. |
 | [sweep](sweep.md) | Freeing the swap slots that the kernel does not discard. |

@@ -99,7 +99,7 @@ Slowdowns of the kept version, before [bug 1422](bug-1422-joins-fill-holes.md)'s
 
 - **Fetched pages that go unused stay.** In DuckDB they held 420 to 650 MiB, half of its overrun. No advice reaches a page that is not mapped, and the kernel does not come to them while written pages lie before them.
   In `matmul` most were even on the active list, as refaults. Giving the kernel its turn cut H2's traffic by a fifth and not its time, and freed nothing in DuckDB. It was not kept.
-- I took those pages for the largest lever. In a loop they are used in the next pass, so there they cost nothing.
+- I then dismissed those pages, since in a loop they are used in the next pass. [They were the largest lever](unused-fetches.md).
 - The first build did nothing, in silence: a thread with descriptors of its own cannot use a `Cgroup`, whose paths lead through the process's. The counts that the agent now logs come from that.
 - Shared memory leaves no entry when it is paged out, so its history was forgotten, and a loop over it read 1,268 MiB where it now reads about 600.
 - On cgroup v2 a container of 16 MiB once peaked at 17, which fits two joins charged past `memory.high` by our threads. Small containers are now left to the kernel there.
@@ -108,8 +108,8 @@ Slowdowns of the kept version, before [bug 1422](bug-1422-joins-fill-holes.md)'s
 
 ## Levers not yet tried
 
-1. Making unused fetched pages reachable: by joining their region, which costs a write, or by a read that does not pin, which is more than advice.
-2. Fetching into free room. Polars, DuckDB and Dask fall 500 to 900 MiB under their limits between bursts, and then wait for the same pages.
-3. Joining a region as it returns, in place of 512 minor faults.
-4. Letting large reads not hold writes back ([large transfers](large-transfers.md)), which the JVMs should feel.
-5. A recorder of real page tables for the planner. Today only model traces drive it, in `tests/unit/eviction_test.cc`.
+1. Fetching into free room before any fault. Polars, DuckDB and Dask fall 500 to 900 MiB under their limits between bursts, and then wait for the same pages.
+2. Joining or mapping a region as it returns, in place of 512 minor faults, each of which can wait for a join.
+3. Writing the likely victims of the next burst ahead, and mapping them again as clean pages.
+4. Clearing bits more seldom. The JVMs' user time is a fifth over their unconstrained one, and a replay chooses no worse without fresh bits.
+5. Finding why `matmul` reads three quarters of its matrix in every pass.

@@ -97,7 +97,7 @@ class Liar final : private Channel::Receiver {
   }
 
   SlabReport any_report() {
-    return {SlabId{input_.mostly_below<uint32_t>(12)}, Standing{input_.mostly_below<uint32_t>(6)}};
+    return {SlabId{input_.mostly_below<uint32_t>(12)}, Standing{input_.mostly_below<uint16_t>(6)}};
   }
 
   void scribble(std::vector<std::byte>& bytes) {
