@@ -51,6 +51,16 @@ That hook does nothing if its program is missing, so the program moved from `bin
 
 Closing a slice would kill what the earlier release is paging inside it, so such a slice stays open until swap is next turned on.
 
+## What was run
+
+All in emulated guests on crowded cores, in parts, and each once. Neither `make test-kubernetes` nor `make test-package` has been run whole.
+
+| | passed | not reached |
+|---|---|---|
+| Kubernetes | Installing, the order at boot, the three forms, outsiders, leaks, resizing, the summary API, `emptyDir`, the admission policy, mistakes, no agent and no plugin, eviction, removal, and the upgrade from 2642cefe. | Bursts and forks, the offer, a new secret, whole classes, an upgrade to a later version, a bad setting, and the cgroupfs driver. |
+| the package | Installing, `run` from a session, Podman, Docker as far as its `update`, and Slurm. An upgrade from 2642cefe replaced the server and gave Podman's container its limit back. | The rest of that upgrade, Podman's `memory.high`, Docker's `OOMKilled`, stopping the swap, a hopeless drain, and removal beside a paged job. |
+| the units | A host with swap of its own, and slabs through a restart. With smaller jobs than the tests have, shutdowns with a pod and with dead donors. | The other scenes of `test_service.py`. On a third of a core, two timed out while their jobs filled. |
+
 ## Wrong guesses
 
 - A pod that had never opted in ended as `Error`, not `OOMKilled`, though the kernel had killed it. With the systemd driver the cgroup can be gone before containerd 2.1 reads its events. In these slow guests it was, three times of three. The test keeps a second process in the cgroup.
