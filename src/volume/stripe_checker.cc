@@ -55,7 +55,8 @@ bool StripeChecker::take_sample(const Stripe& stripe) {
     check_->wrong |= stripe.members_where([&](const Member& one) { return &one == &flaw.member; });
   }
   const MemberMask torn = stripe.members_where(std::mem_fn(&Member::may_be_stale));
-  const bool can_be_refilled = !stripe.shape().is_coded() && (check_->wrong & ~torn) == 0 &&
+  const bool can_be_refilled = !stripe.shape().is_coded() && stripe.tier >= Tier::kSaved &&
+                               (check_->wrong & ~torn) == 0 &&
                                stripe.is_enough(stripe.members_left() & ~check_->wrong);
   return sample_->has_every_copy() && (check_->wrong == 0 || can_be_refilled);
 }

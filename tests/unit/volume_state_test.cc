@@ -340,13 +340,16 @@ TEST_F(LastingState, RemembersWhichCopiesAreDamaged) {
   CheckedVolume volume(cluster_, options_, &store_);
   ASSERT_TRUE(volume.write(CheckedVolume::range(0, 8)));
   volume.machine().disk().limit = 0;  // So that there is no room for a repair.
-  const auto first_byte = [this] { return &cluster_.machine(0).memory().slabs().front().front(); };
-  const std::byte right = *first_byte();
-  *first_byte() ^= std::byte{1};
+  cluster_.machine(0).memory().slabs().front().front() ^= std::byte{1};
   ASSERT_TRUE(volume.read_all());
   volume.revive();
-  ASSERT_TRUE(cluster_.world().run_until([&] { return volume.stats().degraded_bytes == 0; }, 10s));
-  EXPECT_EQ(*first_byte(), right);
+  cluster_.world().run_for(10s);
+  EXPECT_EQ(volume.stats().degraded_bytes, volume.stored_bytes());
+  EXPECT_EQ(volume.stats().pages_damaged, 0);  // This process has not had to find out.
+  EXPECT_GT(cluster_.lent_bytes(), 0);         // The rest of that copy is still worth having.
+  volume.machine().disk().limit = kGiB;
+  EXPECT_TRUE(volume.becomes_whole());
+  EXPECT_TRUE(volume.read_all());
 }
 
 TEST_F(LastingState, NoWriteNumberIsUsedAgainIfFilesArePutBackUnderARunningVolume) {
