@@ -1,6 +1,6 @@
 # What became of the adviser's bugs
 
-[Leaving limits to their owners](owners-limits.md) took the known issues from 76 rows to 38. The aim was under 25, and is missed: most of the rest are in volumes, donors and renewals, which that change does not touch.
+[Leaving limits to their owners](owners-limits.md) took the known issues from 76 rows to 39. The aim was under 25, and is missed: most of the rest are in volumes, donors and renewals, which that change does not touch.
 This page accounts for every row that went.
 
 ## Fixed
@@ -12,7 +12,7 @@ This page accounts for every row that went.
 | [1060](bug-1060-limit-stays-raised-without-an-agent.md), [1210](bug-1210-reload-kills-an-edited-unit.md), [1214](bug-1214-stop-limits-a-namesake.md), [849](bug-849-pod-limit-stays-raised.md) | No limit is raised, so none has to be given back to a container, a unit or a pod. |
 | [851](bug-851-owners-ban-is-lifted.md), [1313](bug-1313-guarantee-after-a-downgrade.md) | An owner's `memory.swap.max = 0` and an inner `memory.min` are never written. |
 | [1100](bug-1100-inner-runaway-killed-the-whole.md), [1282](bug-1282-inner-file-runaway.md), [1314](bug-1314-inner-cousins.md) | The cgroups inside a container keep their own limits, and the kernel picks the victim. |
-| [1063](bug-1063-pinned-memory-waits-for-ever.md), [1280](bug-1280-inner-guarantee.md) | A container that cannot page is killed or let grow to its limit, and does not wait. What is left while no agent runs is bug 1470. |
+| [1280](bug-1280-inner-guarantee.md) | A container that cannot page is let grow to its limit, and does not wait. What is left while no agent runs is bug 1470. |
 | [1286](bug-1286-ban-on-writeback.md), [1315](bug-1315-inner-ban-on-writeback.md) | Zswap is off while swap is on, so a ban on its writeback stops nothing. |
 | [1350](bug-1350-unread-sockets-get-a-server-killed.md) | `run` does not kill for sockets, and `memory.high` makes room for them. Without that the server crawled for good. |
 | [1066](bug-1066-no-kill-at-the-total-without-an-agent.md) | `run` kills at the total by itself. |

@@ -33,6 +33,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1012](bug-1012-last-slabs-stay-unused.md) | partly fixed | A coded volume's writes wait beside its donors' last slabs |
 | [1040](bug-1040-exec-reload-fails.md) | open | A service that has a job of `run` inside it cannot start further commands |
 | [1051](bug-1051-server-beside-a-hung-disk.md) | partly fixed | A swap server whose local disk hangs can be neither replaced nor stopped |
+| [1063](bug-1063-pinned-memory-waits-for-ever.md) | open | Under the swap engine, a container that pins more than its limit waits for ever |
 | [1064](bug-1064-one-container-takes-all-swap.md) | open | One container can take all of the host's swap, and its neighbours wait |
 | [1065](bug-1065-loans-outlast-the-agent.md) | partly fixed | Under the swap engine, an agent that stops does not call its loans |
 | [1067](bug-1067-no-disk-and-a-paused-borrower.md) | open | A donor with no disk gets no memory back from a paused borrower |
@@ -91,7 +92,6 @@ Only the kernel could end these, or they touch only modelled hosts. [The limits]
 | [1020](bug-1020-limit-written-while-no-page-can-leave.md) | the kernel's | A limit that is written while no page can leave gets the container killed |
 | [1021](bug-1021-file-of-a-removed-cgroup.md) | the kernel's | Whoever reads a swapped file of a removed cgroup is charged for it |
 | [1060](bug-1060-limit-stays-raised-without-an-agent.md) | fixed | After `swap off` with no agent, a cgroup never gets its own limit back |
-| [1063](bug-1063-pinned-memory-waits-for-ever.md) | fixed | Under the swap engine, a container that pins more than its limit waits for ever |
 | [1066](bug-1066-no-kill-at-the-total-without-an-agent.md) | fixed | Under the swap engine, a container can pass its total while the agent is away |
 | [1100](bug-1100-inner-runaway-killed-the-whole.md) | fixed | A runaway in a small inner cgroup got its whole container killed |
 | [1193](bug-1193-loan-past-own-limits.md) | fixed | A job is lent more than it may page out, so its loan never comes back |

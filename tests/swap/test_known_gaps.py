@@ -25,7 +25,7 @@ def fixed(number, kernel, check, settings=""):
 
 @pytest.mark.parametrize("kernel, check, settings", [
     fixed(369, "6.12", "first_container_is_paged_once_the_agent_answers", None),
-    fixed(1063, "6.12", "pinning_more_than_the_limit_ends_in_a_kill"),
+    bug(1063, "6.12", "pinning_more_than_the_limit_ends_in_a_kill"),
     fixed(1065, "6.12", "loan_is_called_when_the_agent_stops TERM", LOANS),
     bug(1065, "6.12", "loan_is_called_when_the_agent_stops KILL", LOANS),
     bug(365, "6.1", "finishes_a_call_when_swap_is_full", 'swap_size = "64M"\nswap_areas = 1'),
