@@ -28,3 +28,6 @@ To look every millisecond did not end the race: under 16 MiB, in an emulated gue
 
 **Tests.** `makes_one_fallocate_larger_than_its_limit` and `holds_the_limit_while_it_writes_a_tmpfs_file` in `tests/swap/waiting.sh`.
 Expected to fail: `holds_the_limit_through_one_large_fallocate` in `tests/swap/known_gaps.sh`, and `test_one_fallocate_can_be_larger_than_the_limit`, at 16 MiB.
+
+**Without the adviser.** `swap/test_zgc` starts Java with ZGC and a heap of 320 MiB in a guest with cgroup v2: under `run --memory 256M`, with and without a total, and with a resident size of 256 MiB.
+All three started in one run. In another, on badly crowded cores, the first failed with "Failed to commit memory". The agent takes a call for ended once its file has not grown by 1 MiB for 200 ms, which a starved guest can cause.

@@ -1,6 +1,6 @@
 # What became of the adviser's bugs
 
-[Leaving limits to their owners](owners-limits.md) took the known issues from 76 rows to 39. The aim was under 25, and is missed: most of the rest are in volumes, donors and renewals, which that change does not touch.
+[Leaving limits to their owners](owners-limits.md) took the known issues from 76 rows to 40. The aim was under 25, and is missed: most of the rest are in volumes, donors and renewals, which that change does not touch.
 This page accounts for every row that went.
 
 ## Fixed
@@ -51,6 +51,7 @@ Each of these shares what a user sees and how to avoid it, which accounts for ei
 | 1064 | On cgroup v2, a container whose neighbour has used up `swap_size` was frozen. It now creeps on under `memory.high`, and is killed if that lasts. |
 | 365 | On cgroup v1, a running agent froze a container before its calls could fail. Nothing does now. |
 | 991 | `cluster up` closed the other cgroups on cgroup v2. It no longer does. |
+| [1474](bug-1474-failed-writes-can-kill-a-neighbour.md) | New, by reasoning. |
 | 460 | On cgroup v2, nothing holds a job of `run` to its size during a renewal. |
 | [1470](bug-1470-no-kill-without-an-agent.md) | New, in place of the hangs above. |
 

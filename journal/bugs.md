@@ -58,6 +58,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1470](bug-1470-no-kill-without-an-agent.md) | open | A container that can page no more crawls while the agent is paused or away |
 | [1510](bug-1510-lasting-slabs-wait-for-a-hung-disk.md) | open | An agent that starts beside a hung disk serves none of the slabs in memory |
 | [1472](bug-1472-strict-overcommit-comes-late.md) | partly fixed | Under strict overcommit, swap that a program may not use gets it killed |
+| [1474](bug-1474-failed-writes-can-kill-a-neighbour.md) | open | The writes that are failed for a killed process can get a neighbour killed |
 
 ## Limits
 
@@ -692,3 +693,4 @@ These were still open in the userfaultfd pager when [it was removed](removing-th
 | [1422](bug-1422-joins-fill-holes.md) | Joining regions got a job killed within its total |
 | [1440](bug-1440-cgroup-outlives-its-run.md) | `run` could end before its cgroup was removed |
 | [1471](bug-1471-a-stalled-call-is-not-shown.md) | A page-in that stalled inside a system call was not shown |
+| [1473](bug-1473-a-killed-agent-stayed.md) | In a full pool, a killed agent did not end |

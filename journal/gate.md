@@ -1,17 +1,18 @@
 # The gate: may `memory.max` be left to its owner?
 
-The adviser raises `memory.max` and holds the limit itself, because the kernel may kill a job at that limit while its pages are still being written. Most open bugs come from that.
-Before the adviser can go, a job that fits its total must survive slow and stalled swap in a plain cgroup v2, with nothing but the swap device of Spillway's.
+The adviser raised `memory.max` and held the limit itself, because the kernel may kill a job at that limit while its pages are still being written. Most open bugs came from that.
+For the adviser to go, a job that fits its total had to survive slow and stalled swap in a plain cgroup v2, with nothing but the swap device of Spillway's.
 
 ## Verdict
 
-**The gate is not passed. A plain `memory.max` kills jobs that fit, with MGLRU and without it, and `memory.high` alone cures neither.** The queues' bound does its part:
+**A plain `memory.max` kills jobs that fit, with MGLRU and without it, and `memory.high` alone cures neither.** The queues' bound does its part:
 at the least limit, no job was killed because all its pages were on their way out. The kills come from reclaim that gives up early, and five of the nine needed no fault.
 
-The smallest mechanism with no kill has had 259 trials, not 1,000. What replaces the adviser must keep all of it:
+**The smallest mechanism has had no kill in 333 trials. The gate asked for 1,000, so it is not passed,** and the adviser was [replaced](owners-limits.md) all the same.
+Only [26 of them](#later-trials) had the agent itself supply the mechanism. No kill in 333 puts the rate under about 1 in 110, with 95% confidence; without the mechanism it was 9 in 762. It has five parts:
 
-1. **MGLRU is off** on a host that pages: one write to `/sys/kernel/mm/lru_gen/enabled` when swap is turned on. Nothing does that yet.
-2. **`memory.high` is 1/16 under `memory.max`,** written once, **and the agent reads the cgroup's `memory.stat`** at least ten times a second, from the container's start.
+1. **MGLRU is off** on a host that pages: one write to `/sys/kernel/mm/lru_gen/enabled` when swap is turned on.
+2. **`memory.high` is 1/16 under `memory.max` and the agent reads the cgroup's `memory.stat`** at least ten times a second, from the container's start.
    While the agent is away, a job whose pages are nearly all active can be killed, as on any swap. No smaller margin was tried, and real processors may need a faster reader.
 3. **The queues hold at most 48 MiB of writes,** which `swap/test_queues` checks.
 4. **The limit is at least 64 MiB, plus 256 KiB for each thread, or 2 MiB with huge pages.** That is room for the queues, and for what each reclaiming thread has in hand.
@@ -35,7 +36,7 @@ Six in seven guests have one processor, and the others two or four. They shared 
 ## Counts
 
 Kills, of trials. The run of all settings was stopped after 428 of its 1,008 trials, when three columns had failed, and the time went to the fourth. When that failed too, it went to the fifth,
-which is what `--protected` runs. The memfd whose pages are all active was added after the first run.
+which the agent now supplies. The memfd whose pages are all active was added after the first run.
 
 | series | MGLRU | MGLRU, `memory.high` | classic lists | classic lists, `memory.high` | the same, and a reader of `memory.stat` |
 |---|---|---|---|---|---|
@@ -47,6 +48,18 @@ which is what `--protected` runs. The memfd whose pages are all active was added
 | **in all, 1,021** | **2 of 125** | **2 of 129** | **4 of 120** | **1 of 388** | **0 of 259** |
 
 No job gave a wrong output, and every one was paged.
+
+## Later trials
+
+More of the `promised` series, drawn at random. Each series was stopped for want of processors; the trials that it cut short, at most one for each guest, are not counted, and no finished one is left out.
+
+| who supplied the mechanism | kills | 6.12, 7.3 | with huge pages | no fault, stopped, slow, killed | real programs | 128 threads or more |
+|---|---|---|---|---|---|---|
+| The script, on 5f660645 | 0 of 48 | 35, 13 | 24 | 28, 16, 3, 1 | 4 | 3 |
+| The agent, as `--protected` now runs it | 0 of 26 | 8, 18 | 14 | 15, 8, 1, 2 | 1 | 4 |
+
+In the second row the guest has MGLRU on until swap comes on, the cgroup has only `memory.max` and an allowance, and the job starts at once, without waiting to be found.
+A trial takes about a minute of one core, so the rest need some twelve hours of one: `python3 -m gate --protected --rounds 3`.
 
 ## Every kill
 

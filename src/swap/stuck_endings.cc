@@ -9,6 +9,7 @@
 #include "container/procfs.h"
 #include "os/pidfd.h"
 #include "os/threads.h"
+#include "swap/folder.h"
 
 namespace spillway::swap {
 namespace {
@@ -19,6 +20,12 @@ constexpr Duration kTimeForADisk = 100ms;  // One that only waits for that has g
 bool has_writes_under_way(pid_t thread) {
   const Result<Cgroup> cgroup = Cgroup::open(Cgroup::path_of(thread).value_or(Path()));
   return cgroup && cgroup->breakdown().writeback != 0;
+}
+
+// As the agent's threads do. They then reclaim in a container's cgroup, not in their own.
+bool is_paging_for_another(pid_t thread) {
+  return sleeping_call(thread).value_or(SleepingCall()).number == SYS_process_madvise &&
+         !folder::has(folder::kUnreachable);
 }
 
 // The kernel removes a cgroup only once every write to its files has ended, and some reclaim.
@@ -32,8 +39,9 @@ bool is_removing_a_cgroup(pid_t thread) {
 // writes. So its cgroup must have some under way.
 bool is_stuck_in_ending(pid_t thread) {
   return thread_stat(thread).value_or(TaskStat()).state == 'D' &&
-         (is_pending_for(thread, SIGKILL) ? has_writes_under_way(thread)
-                                          : is_removing_a_cgroup(thread));
+         (is_pending_for(thread, SIGKILL)
+              ? has_writes_under_way(thread) || is_paging_for_another(thread)
+              : is_removing_a_cgroup(thread));
 }
 
 bool has_stuck_ending(pid_t process) {

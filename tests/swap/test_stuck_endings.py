@@ -26,6 +26,23 @@ def test_a_job_that_is_killed_in_a_full_pool_ends(kernel, transport):
     assert run_checks("jobs.sh", commands, kernel, [transport], cluster=[*NO_DISK, "--lend", "32M"], processors=2) == 0
 
 
+def test_a_killed_agent_that_was_paging_a_container_out_ends():
+    """Bug 1473. page_out stands in for its threads, which are caught there only by chance."""
+    commands = """
+        echo never >/sys/kernel/mm/transparent_hugepage/enabled
+        spillway run --memory 16M -- true
+        start_checker job hold anonymous 100 in_cgroup job unlimited
+        in_cgroup agent unlimited page_out $(pidof page_checker) &
+        await "spillway status | grep -q 'waiting for room' || ! sleep 1"
+        agent=$(pidof page_out)
+        is_stuck() { grep -q rq_qos_wait /proc/$agent/stack; }
+        await "is_stuck && sleep 2 && is_stuck"
+        kill -KILL $agent
+        await "! kill -0 $agent"
+    """ + END
+    assert run_checks("jobs.sh", commands, "6.12", ["ublk"], cluster=[*NO_DISK, "--lend", "16M"], processors=2) == 0
+
+
 def test_a_cgroup_that_is_being_reclaimed_from_can_be_removed():
     """Bug 830. The shell stands in for a thread of the agent's, which is caught there only by chance."""
     commands = """

@@ -42,3 +42,6 @@ target_link_libraries(lock_file PRIVATE program_kit)
 
 add_executable(burst burst.cc)
 target_link_libraries(burst PRIVATE program_kit)
+
+add_executable(page_out page_out.cc)
+target_link_libraries(page_out PRIVATE program_kit)

@@ -1,0 +1,9 @@
+# Bug 1473: in a full pool, a killed agent did not end
+
+Status: fixed. Found by: `swap/test_changed_swap_settings`, once.
+
+**Cause.** The policy's threads were waiting to write a container's pages. The server fails writes that hold up a killed thread, but since [it stopped reading kernel stacks](owners-limits.md) only if that thread's own cgroup had some under way. The agent's had none.
+
+**Fix.** A killed thread that sleeps in `process_madvise` counts too, unless pages are out of reach, when it may be waiting for a read.
+
+**Test.** `test_a_killed_agent_that_was_paging_a_container_out_ends`. In its scene the process was still there after 15 s without the fix, and gone with it.
