@@ -37,4 +37,5 @@ Its excuse is scaled by a fill that took 13 s and now takes 7, so it excuses les
 **That test was wrong, and is replaced.** It meant to keep one stall apart from the next by waiting until every checker had got further. On NBD that is no proof: a checker can get further, and only then
 meet a page whose request died with the socket, and which the kernel sends again [up to 1.15 s after the takeover](transports.md#what-each-precaution-is-for). A kill just before then costs that request a second period.
 The 2,138 ms fit that (0.6 s until the kill, 0.4 s of takeover, 1.1 s), but were not reproduced. The block layer adds its second to every timeout, so no setting shortens it.
-The scene now lets 1.2 s pass on NBD before each timed kill, with the same limit of 2 s for every wait. Two further kills come in a row, as all did before; a wait that spans the second of those may take 2 s on either side of it.
+The scene keeps its kills and their timing. On NBD alone, a wait that spans a kill or the upgrade is now cut there, and each part has the 2 s.
+A first replacement let 1.2 s pass before each kill. A second reader found it less strict, since hardly any kill then came before the requests had been sent again.

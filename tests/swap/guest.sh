@@ -114,11 +114,18 @@ finish_churning() {
 }
 
 # expect_no_long_stall MILLISECONDS: as much may be put down to slow processors.
-# A wait that spans the uptime $second_kill counts as two, one on either side of it.
+# A wait is cut at each of the uptimes in $takeovers, and its longest part counts.
 expect_no_long_stall() {
-  for kind in $KINDS; do sed "s/$/, $kind/" "/tmp/$kind/output"; done | awk -v kill="${second_kill:-0}" '{
-    before = int((kill - $4) * 1000)
-    if (before > 0 && before < $1) $1 = before > $1 - before ? before : $1 - before
+  for kind in $KINDS; do sed "s/$/, $kind/" "/tmp/$kind/output"; done | awk -v cuts="${takeovers:-}" '{
+    done = longest = 0
+    count = split(cuts, at, " ")
+    for (i = 1; i <= count; i++) {
+      cut = int((at[i] - $4) * 1000)
+      if (cut <= 0 || cut >= $1) continue
+      if (cut - done > longest) longest = cut - done
+      done = cut
+    }
+    $1 = $1 - done > longest ? $1 - done : longest
     print }' | sort -n -r >/tmp/waits
   say "the longest waits for a page:"
   head -n 5 /tmp/waits

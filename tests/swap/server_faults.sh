@@ -63,20 +63,9 @@ start_churning() {
 }
 
 # NBD sends a dead server's requests again up to 1.2 s after the next one serves. The checkers may get further
-# before then, and meet such a page later. So only this keeps one takeover's stall apart from the next.
-await_resent_requests() {
-  [ "$1" != nbd ] || usleep 1200000
-  await_progress
-}
-
-# The second comes before NBD has sent the first one's requests again. A page may wait for both. Sets $second_kill.
-survives_two_kills_in_a_row() {
-  for _ in 1 2; do
-    await_progress
-    second_kill=$(cut -d ' ' -f 1 /proc/uptime)
-    kill -9 "${server:?}"
-    await_successor "$server"
-  done
+# before then, and meet such a page later, so that one wait spans two takeovers.
+note_takeover() {
+  [ "$1" != nbd ] || takeovers="${takeovers:-} $(cut -d ' ' -f 1 /proc/uptime)"
 }
 
 # survives_kills_and_an_upgrade TRANSPORT KILLS
@@ -88,17 +77,18 @@ survives_kills_and_an_upgrade() {
   seconds_to_fill=$(($(date +%s) - began))
   expect_areas_on "$1"
   read_before=$(pages_read)
-  [ "$1" != nbd ] || survives_two_kills_in_a_row
   say "$2 kills"
   for _ in $(seq "$2"); do
-    await_resent_requests "$1"
+    await_progress
+    note_takeover "$1"
     kill -9 "${server:?}"
     say "killed $server"
     await_successor "$server"
   done
   say "an upgrade"
   cp /bin/spillway /bin/spillway-next
-  await_resent_requests "$1"
+  await_progress
+  note_takeover "$1"
   restart_agent host0 /bin/spillway-next
   await_successor "$server"
   [ "$(readlink "/proc/$server/exe")" = /bin/spillway-next ] || fail "the server is not the new program"
