@@ -588,3 +588,64 @@ Two later changes, read by a model that did not make them:
 |---|---|---|
 | `device/test_recoding`, `although_they_have_filled_the_other_donors` | It failed once, 0.13 s after the donor's silence: it probably found no copies before the first were written, and so did not wait. It now waits for them first. | At least as strict. The pause is slightly longer. |
 | `EvictionTest.ALoopOverSharedMemoryMissesAsLittle` | New. | The others get the same samples as before. |
+
+## Since 5f660645
+
+By a reader who made none of the changes, from the diffs of `tests` and `sim` up to 259a62a9. Nothing was run, so a `long` test that is now expected to pass is not thereby shown to.
+No planted bug and no seed of the simulator, the audit or the soak was changed.
+
+### Bug 932
+
+After `swap/test_server_faults` had failed once on NBD, each kill was put off by 1.2 s. That was weaker: one kill could fall before NBD had resent the last one's requests, where 2, 6 or 100 and an upgrade could. It was undone.
+The kills and their timing are now the old ones, and on NBD a wait that spans a kill is cut there. **That is as strict for R2,** which bounds each kill's stall, and the old test had meant to keep them apart too.
+It no longer sees that two kills in a row can hold one page for up to 4 s. The cause of the failure was inferred, not reproduced.
+
+### Weaker
+
+| test | change | verdict |
+|---|---|---|
+| `test_a_drain_waits_rather_than_give_up_a_copy[3]`, `Drain.Waits...` | With three copies the second drain had to wait. Now only the last does. | **Drains can leave two copies of three,** one on local disk. M2 was reworded for that, and the changelog says so. |
+| `test_a_trial_cluster_pages_no_bystander` on v2 | It passed, and is now an expected failure (991). | The product is weaker, and the changelog says so. The excuse is any page-out on the host, not the bystander's. |
+| `finishes_a_call_when_swap_is_full`, `waiting_job_keeps_to_its_limit` | They passed beside an agent, the first in CI. They are `long` expected failures (365, 838). | The product is weaker without freezing, and the changelog says so. Each excuses only its symptom. 838 no longer runs on 7.x. |
+| `waits_while_swap_size_is_used_up`, for `waits_in_a_pod` | One growing thread, for 10 s. | It does not show that a container within its allowance is never killed for a full swap. In the end it is (1064). |
+| `is_killed_past_its_allowance_beside_a_paused_agent` | A new expected failure (1470). | It excuses only the crawl. |
+| `test_two_sparse_stripes_...`, `Merger.*` | The pool has twice the room, half of it a reserve. Bug 1150's case then passes. | **The scene changed, not the outcome of the old one.** Copies in a full pool with no reserve are no longer merged, which had worked once the donor was back. The bug stays listed, with no test, as does what is left of 1253. |
+| Codes in full pools: `test_repair_in_a_full_pool`, `test_one_empty_donor`, `test_damage_in_a_full_pool`, `test_two_spoilt_holders`, `test_recoding`, `FullPool.*`, `Recoding.*` | Each donor has a reserve, in four of them 20% or 50% and not the default 10%. Pools under ten slabs a donor are no longer tried. | Repair in place went on purpose. Without a reserve a code stays degraded, as `ATornSlab...` now expects. Copies run as before. |
+| `RemembersWhichCopiesAreDamaged` | A damaged copy beside a full local disk had to be mended in 10 s. It now has to stay degraded until there is room. | The product is weaker, as above. The test is stricter about what a revival remembers. |
+| The referee's `has_room_to_spread`, `Crowded.*` | A crowded code is excused unless as many racks have room as it is wide. It was one rack. | Wider for codes, for the same reason; narrower for copies that stand in for one. |
+| `CannotBeMended`, three copies whose writes are lost | Removed. | A repaired copy that a witness vouches for is not read back, so a donor that drops its writes counts as whole until it is read or scrubbed. |
+| Kubernetes: `OOMKilled` | The test keeps a second process in the cgroup. | The reason is not shown for a container with one process. The kernel's log and the status are. |
+| `package/guest.sh`, Kubernetes | 16 or 24 MiB over a limit of 64 or 96, not 64 over 256. Pages are read back after each group of events, and in a few checks not at all. | Less is tried. Neither runs in CI. |
+
+### Relied on, and now untested
+
+| what | its old test |
+|---|---|
+| A local loan to a container with a resident size, and a limit that is changed during a loan. Every loan that is tested is to a job of `run`. | `test_pods`, `limit_raised_during_a_loan`, `a_whole_class_is_paged` |
+| A real runtime sizes its heap from the total in a container. Only the files that it would read are checked. | `test_totals[hook]` |
+| A job of `run` on v2 follows a limit that is written to its cgroup. The changelog does not say that it has stopped. | `reads_its_limit_and_follows_its_owner` |
+| With `compressed_tier`, locked memory or a lower limit gets nobody killed. | `test_compressed_tier`, `undrained_tier` |
+| A job that waits in a full swap can handle `SIGTERM`. | `waiting_job_can_handle_sigterm` |
+| A pod's container restarts and is paged, also beside files that the last one left. A pod's names in the status and the metrics are checked only outside CI. | `a_kill_is_explained`, `test_pods` |
+| The kernel's limits 1020 and 1021, which the manual still lists. | `test_open_bugs` |
+
+An agent that restarts with its slabs still in memory is the new default, but the simulator's chaos, the audit and the soak all restart it without them, as before.
+Only `lasting_slabs_test`, `test_lasting_slabs` and one scene of the package are written for that.
+
+Three promises had changed with no word in the changelog, which now has them. W6: on v2 a container is paged from a sixteenth under its limit, so W15's 98% is shown only for `run`.
+G16 no longer says that one which cannot be paged fails to start, and a pod that starts while the plugin is away has no allowance. G17: a container can crawl instead of being killed (1470).
+
+### Gone with their mechanism
+
+The tests of the adviser's policy, the guard and its shield, freezing, kill notices, the managed compressed tier, the watch on `fallocate`, the fence on v2, discovery's guesses, the hook,
+the edit of containerd's configuration, and raised limits and their drop-ins. With them went those of a wait at a container's own two limits, of resident sizes on v1, of mixed slab sizes, and of the hurry for a lost primary.
+The changelog has each that users can see. That limits stay their owners' is held by both `owners_limits.sh`, `test_upgrade` and `nri_test`.
+
+### As strict, or stricter
+
+| tests | verdict |
+|---|---|
+| `test_scenes`, `test_service`, `test_paged_containers`, `test_jobs_in_guests` | Moved, with the same outcomes demanded. Containers opt in by `attach` or an allowance, and owners close the cgroups that the fence closed. |
+| Bugs 198, 842, 1066, 1080, 1244, 1283, 1314, 1315 and 1350 | No longer excused. 842's pool has ten slabs a donor, not eight, and so a reserve. 1080 is still among the known issues, so either that row or its two `long` tests are wrong. |
+| `Host.restart`, `TestCluster::stop` and their like; `uncached_bytes`; `test_small_pages` | They follow slabs into shared memory, and test what they did. |
+| The gate's slice, `EveryDonorKilled`, `shows_a_stalled_page_in`, the protocol's fingerprints, `DirectDisk.*`, `LastCopy.IsRepairedAtTheSetRate` | As strict or stricter. The last allows for the new 3 s before a repair. |
