@@ -735,3 +735,25 @@ A short form ran again on 3cb69278, with new seeds: 12 more trials, the 21 upgra
 
 **Not checked:** the other scenarios of `make promises`, the audit and the soak; the brief's sizes, and separate machines; slow or failing disks; faults beyond the model, and so what merging does to a lost page's neighbours;
 the hook, Kubernetes and the package. In guests the policy sent at most 85 MiB of a job out as huge pages, so most of that path ran only on the machine, with cgroup v1.
+
+## An independent record after lasting slabs and copies between donors, on 6d57c8b7 and 259a62a9
+
+By someone who wrote none of that code, on four cores, at loads of 29 to 108. The first three rows use the project's recorder and judge; the other tools are not the project's.
+**No read was wrong, and within the model no request failed and no page was lost.** As a control, donors' memory and disks were emptied behind the judge's back, and it reported B1 broken.
+
+| what ran | result |
+|---|---|
+| 18 runs with lasting memory and seeds 100957 to 100959, with two copies, three with and without `unsaved_limit`, and 4+2: faults during repairs, all agents killed at once, a holder spoiled unread, and upgrades host by host from 2642cefe and 5f660645 | 617 faults, 144 revivals and 9.4 million pages read. All 16 promises that they exercised held. |
+| Among those, strikes just after bytes were seen to pass between two donors: source or heir killed, lost, paused, cut off or reclaiming; the borrower revived; all agents killed; the volume rewritten | 99, of 14 kinds. The first three such runs saw no pull, by the checker's own fault, and struck at random. |
+| 16 scenarios of `make promises` without programs, seed 100957 | 286 faults. 30 promises held, and B5 broke in `reboots`, as before (bug 57). |
+| Drawn clusters with roomy, tight and full pools, two of them mixed with 2642cefe | 15 trials, 306 faults and 4.9 million pages read. **Two missed F5:** see below. |
+| Slab files and state that 2642cefe and 5f660645 wrote | 14 of 14 opened whole. |
+| Their swap servers and donors, upgraded under four programs in a guest on Linux 6.12; then a donor lost, and the server killed in the repair | Held for 2642cefe on ublk and 5f660645 on NBD. A first guest, on crowded cores, ran out of its 330 s while still making progress. |
+| Reclaims in all of those | 367, the slowest in 0.5 s. |
+
+**Not explained:** with three copies and `unsaved_limit`, on six hosts in four racks of which two were nearly full, 4 and 28 MiB stayed crowded for over 60 s, in two runs of one seed.
+5f660645 was whole within 18 s in its one run. In the first, a third rack had one slab outside its reserve. In the second it had none, which F5 allows, but 8 MiB also stayed on local disk
+while two racks had room, which F8 may not.
+
+**Not checked:** the other scenarios of `make promises`, and so nearly all promises about containers, swap, loans and attackers; the floor of the disk, `forget --key` and `never_cloned`;
+slow or failing disks, and saving through a huge page to a real one, since nearly all disks were a tmpfs; the brief's sizes, and separate machines.
