@@ -45,3 +45,5 @@ Only a resident size yields, since that is Spillway's to raise.
 - Four threads that each wrote the lower `memory.high` each reclaimed the whole excess: of 140 MiB under a resident size of 100, all left. They now go in steps of 4 MiB.
 - A thread that sleeps outside any system call was taken to wait for a page-in. It is as often in reclaim, so that counts only while no page moves either way.
 - A large `fallocate` was first taken to have ended after 200 ms with no growth, and was counted only from its second sighting. Real ZGC then failed to start in a starved guest. A pause may now last 3 s, and the first sighting counts.
+- On cgroup v1 a loan counted as back once the limit had been seen at its old size. But a slower thread could still write an earlier step, which raised the limit again, in 2 of 13 calls on a crowded host. It now counts only when no thread is left.
+- `swap off` gave up at the kernel's first `ENOMEM`, though all pages fitted. That was seen once, just after a job was killed, and the cause was not found. It now lifts the holds again and makes up to five attempts.

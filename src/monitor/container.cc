@@ -87,7 +87,8 @@ bool Container::look(const HostState& host) {
 
 void Container::observe(const HostState& host) {
   const limits::Charges before = std::exchange(charges_, meter_->charges());
-  is_busy_ = charges_ != before || charges_.has_oom_waiters || writer_.is_busy();
+  is_limit_settled_ = !writer_.is_busy();
+  is_busy_ = charges_ != before || charges_.has_oom_waiters || !is_limit_settled_;
   limit_ = cgroup_.limit().value_or(Cgroup::kUnlimited);
   high_ = cgroup_.version() == 2 ? writer_.read() : Cgroup::kUnlimited;
   if (is_busy_ || host.now - usage_read_at_ >= kIdleLookInterval - kAlertLookInterval) {
@@ -275,8 +276,12 @@ void Container::update_loan(const HostState& host) {
     return;
   }
   const uint64_t beyond = minus_or_zero(charges_.resident, label_.resident);
-  const uint64_t may_hold =
-      cgroup_.version() == 1 && !is_lifted_ ? minus_or_zero(limit_, label_.resident) : beyond;
+  uint64_t may_hold = beyond;
+  if (cgroup_.version() == 1 && !is_lifted_) {
+    // A thread that is slow with an earlier step raises the limit again, until its next step.
+    const uint64_t unsettled = is_limit_settled_ ? 0 : rightful_loan() + kPageSize;
+    may_hold = std::max(minus_or_zero(limit_, label_.resident), unsettled);
+  }
   loan_.held = std::max(rightful_loan(), std::min(loan_.held, may_hold));
   loan_.used = std::min(loan_.held, beyond);
 

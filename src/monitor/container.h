@@ -75,6 +75,7 @@ class Container {
   limits::Charges charges_;
   limits::Usage usage_;
   uint64_t limit_ = 0;
+  bool is_limit_settled_ = true;  // No write was under way when it was read.
   uint64_t high_ = Cgroup::kUnlimited;
   uint64_t allowance_ = 0;
   pid_t process_ = 0;

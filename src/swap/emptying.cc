@@ -92,7 +92,7 @@ Status empty_areas(const Devices& devices, Stranded stranded) {
   }
   if (!home && home.error().code == ENOMEM) {
     TRY(limits::check_pages_fit_their_cgroups());
-    return failure("{}; make room on the host, and try again", home.error().message);
+    return Error{ENOMEM, home.error().message + "; make room on the host, and try again"};
   }
   return home;
 }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "base/text.h"
 #include "limits/fit.h"
 #include "limits/holds.h"
@@ -42,12 +44,28 @@ bool is_served() {
          !folder::has(folder::kClosed);
 }
 
+// One page that finds no room fails the kernel's call, as when the agent has lowered a job's limit
+// just as it was lifted. So while the pages still fit, that is no reason to leave the swap on.
+Status lift_holds_and_bring_pages_home(const Settings& settings, const Devices& devices,
+                                       Stranded stranded) {
+  constexpr int kMostAttempts = 5;
+  constexpr Duration kRestBetweenAttempts = 100ms;
+  for (int attempt = 1; true; ++attempt) {
+    limits::lift_all_holds(settings.agent_socket);
+    Status home = bring_pages_home(devices, stranded);
+    if (home || home.error().code != ENOMEM || attempt == kMostAttempts) {
+      return home;
+    }
+    std::this_thread::sleep_for(kRestBetweenAttempts);
+    TRY(check_pages_can_come_home(devices, stranded));
+  }
+}
+
 // All that can fail in turning the swap off.
 Status turn_areas_off(const Settings& settings, const Devices& devices, Stranded stranded) {
   TRY(check_pages_can_come_home(devices, stranded));
   ::unlink(folder::kOn.c_str());
-  limits::lift_all_holds(settings.agent_socket);
-  Status home = bring_pages_home(devices, stranded);
+  Status home = lift_holds_and_bring_pages_home(settings, devices, stranded);
   if (!home && is_served() && swap_on_all(devices)) {
     // Until the areas are marked as on, this cannot be held up by a write that lacks room.
     if (!connect_local(settings.agent_socket, 0s)) {
