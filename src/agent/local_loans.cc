@@ -223,7 +223,9 @@ void LocalLoans::share() {
     const uint64_t fair = std::min(account->loan.wanted, left / sharers_left--);
     left -= fair;
     const uint64_t grant = std::min(fair, account->outstanding() + unlent);
+    const bool has_waited = std::exchange(account->awaits_share, grant < fair);
     if (grant < account->granted || grant == account->loan.wanted ||
+        (has_waited && grant == fair) ||
         grant > account->granted + account->granted / kLeastIncreaseDivisor) {
       unlent -= minus_or_zero(grant, account->outstanding());
       set_grant(*account, grant);

@@ -69,6 +69,7 @@ class LocalLoans {
     LocalLoan loan;
     uint64_t granted = 0;
     Instant due = Instant::max();  // While it holds more than it is granted.
+    bool awaits_share = false;     // Others have yet to give a part of it back.
     bool overdue = false;
     bool call_is_open = false;
     bool must_be_told = false;

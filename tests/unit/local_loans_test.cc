@@ -81,5 +81,15 @@ TEST_F(LocalLoansTest, MemoryIsLentAgainOnlyOnceItIsBack) {
   EXPECT_EQ(granted_, (std::vector<uint64_t>{400, 400, 100}));
 }
 
+TEST_F(LocalLoansTest, TheLastPartOfAShareIsLentHoweverSmall) {
+  loans_.set_affordable(800 * kMiB);
+  report(0, 2000, 0);
+  report(1, 2000, 0);
+  report(0, 2000, 401);
+  EXPECT_EQ(granted_[1], 399U);
+  report(0, 2000, 400);
+  EXPECT_EQ(granted_[1], 400U);
+}
+
 }  // namespace
 }  // namespace spillway
