@@ -51,7 +51,8 @@ void converse(const std::string& bytes, uid_t user, size_t most_at_once) {
   sim::Machine machine(world, 0);
   Peer caller;
   const ScratchFolder folder;
-  const auto records = *BorrowerRecords::open(folder.path / "socket", folder.path, "host");
+  const auto records =
+      *BorrowerRecords::open(folder.path / "socket", folder.path, "host", /*never_cloned=*/false);
   Roster roster(machine.environment(), *records);
   roster.set_terms({.secrets = {std::string(kSecret)}});
   const auto obey = [user](const Message& request, const ControlServer::Reply& reply) {
