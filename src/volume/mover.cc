@@ -349,9 +349,10 @@ Mover::Window Mover::paced_window(Instant now, uint64_t rate) const {
 }
 
 // A stripe on local disk can have room for long after the donors have too, and is far slower to
-// repair into.
+// repair into. Waiting page-outs would lower this search's floor, so that it never failed, and each
+// stripe that it found would be kept from them.
 void Mover::look_beyond_local_disk() {
-  if (layout_.room(Tier::kSaved) == 0 && layout_.room(kAnyTier) > 0 &&
+  if (layout_.room(Tier::kSaved) == 0 && layout_.room(kAnyTier) > 0 && !page_outs_.is_blocked() &&
       !placer_.has_just_failed(Tier::kSaved)) {
     placer_.want_replacement(Tier::kSaved);
   }
