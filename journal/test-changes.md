@@ -649,3 +649,6 @@ The changelog has each that users can see. That limits stay their owners' is hel
 | Bugs 198, 842, 1066, 1080, 1244, 1283, 1314, 1315 and 1350 | No longer excused. 842's pool has ten slabs a donor, not eight, and so a reserve. 1080 is still among the known issues, so either that row or its two `long` tests are wrong. |
 | `Host.restart`, `TestCluster::stop` and their like; `uncached_bytes`; `test_small_pages` | They follow slabs into shared memory, and test what they did. |
 | The gate's slice, `EveryDonorKilled`, `shows_a_stalled_page_in`, the protocol's fingerprints, `DirectDisk.*`, `LastCopy.IsRepairedAtTheSetRate` | As strict or stricter. The last allows for the new 3 s before a repair. |
+
+`what_has_not_opted_in_is_never_paged` once lost its small process to a second OOM kill, with no swap allowed. That process is now exempt from the kernel's killer, and the scene checks
+`memory.oom.group` directly.

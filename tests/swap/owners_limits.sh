@@ -170,10 +170,13 @@ what_has_not_opted_in_is_never_paged() {
     mkdir -p "$top/$name"
     start_checker small hold anonymous 1 in_cgroup $name 32
     sleep 1
+    # The kernel can kill a second time before its first victim's memory is free.
+    xargs <"$top/$name/cgroup.procs" -n 1 sh -c 'echo -1000 >/proc/$0/oom_score_adj'
     start_checker large hold anonymous 40 in_cgroup $name 32
     finish_checker large 137
     finish_checker small 0
     grep -q -x max "$top/$name/memory.high" || fail "$name has been given a margin"
+    grep -q -x 0 "$top/$name/memory.oom.group" || fail "$name would be killed as a whole"
   done
   in_cgroup services.slice/service unlimited spillway run --memory 16M -- true 2>&1 | grep spillway.slice ||
     fail "a job in a closed slice was not refused with the remedy"
