@@ -757,3 +757,9 @@ while two racks had room, which F8 may not.
 
 **Not checked:** the other scenarios of `make promises`, and so nearly all promises about containers, swap, loans and attackers; the floor of the disk, `forget --key` and `never_cloned`;
 slow or failing disks, and saving through a huge page to a real one, since nearly all disks were a tmpfs; the brief's sizes, and separate machines.
+
+## A search that never ended
+
+Three simulations of a lost zone or a cut rack ran twenty times as long as before the tiers. A repair that had only local disk asked for donors at every step, and waiting page-outs asked for any room.
+The two became one search, which always found local disk, kept the stripe for the repair, and so left the page-outs waiting: one volume leased 2,400 stripes in half a second.
+The repair now does not ask while page-outs wait. A reader sees the same shape in `Mover::wait_for_room`, for a job with a floor above local disk; it has not been seen there.

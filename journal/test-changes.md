@@ -651,4 +651,4 @@ The changelog has each that users can see. That limits stay their owners' is hel
 | The gate's slice, `EveryDonorKilled`, `shows_a_stalled_page_in`, the protocol's fingerprints, `DirectDisk.*`, `LastCopy.IsRepairedAtTheSetRate` | As strict or stricter. The last allows for the new 3 s before a repair. |
 
 `what_has_not_opted_in_is_never_paged` once lost its small process to a second OOM kill, with no swap allowed. That process is now exempt from the kernel's killer, and the scene checks
-`memory.oom.group` directly.
+`memory.max`, `memory.oom.group` and the kernel's count of kills directly. A second reader asked for more than the group's check; the scene would still miss the host's watchdog choosing that process.

@@ -176,6 +176,8 @@ what_has_not_opted_in_is_never_paged() {
     finish_checker large 137
     finish_checker small 0
     grep -q -x max "$top/$name/memory.high" || fail "$name has been given a margin"
+    grep -q -x $((32 * MIB)) "$top/$name/memory.max" || fail "$name has been given another limit"
+    grep -q -x "oom_kill [1-9]" "$top/$name/memory.events" || fail "it was not the kernel that killed in $name"
     grep -q -x 0 "$top/$name/memory.oom.group" || fail "$name would be killed as a whole"
   done
   in_cgroup services.slice/service unlimited spillway run --memory 16M -- true 2>&1 | grep spillway.slice ||
