@@ -168,6 +168,8 @@ uint64_t Layout::rows_for_page_outs(const Stripe& stripe) const {
 
 void Layout::reserve_for_moves(Stripe& stripe) {
   stripe.only_for_moves = has_reservations_ = true;
+  // In a closed tier it would offer no room, and another would be leased at every step.
+  set_lowest_open_tier(std::min(stripe.tier, lowest_open_tier_));
 }
 
 void Layout::end_reservations() {

@@ -104,6 +104,7 @@ class Placer {
   std::optional<Survey> survey_;
   size_t max_slabs_ = 0;
   uint64_t highest_limit_;  // What was leased before the limit was lowered may be replaced.
+  Tier floor_for_moves_ = kAnyTier;  // Of the present search.
   bool replacing_ = false;
   bool regains_room_ = false;
   bool may_take_reserves_ = false;
