@@ -3,6 +3,7 @@
 #include <gcrypt.h>
 
 #include <algorithm>
+#include <climits>
 #include <cstring>
 #include <vector>
 
@@ -60,7 +61,29 @@ Signature ed25519_sign(const Digest& secret, const PublicKey& key, Bytes message
   return signature;
 }
 
+// libgcrypt aborts on a point with a coordinate of fewer than four words. No honest key has one.
+bool has_long_coordinates(const PublicKey& key) {
+  constexpr unsigned kBitsInThreeWords = 192;
+  gcry_ctx_t curve = nullptr;
+  CHECK(gcry_mpi_ec_new(&curve, nullptr, "Ed25519") == 0);
+  gcry_mpi_t encoded = gcry_mpi_set_opaque_copy(nullptr, key.data(), key.size() * CHAR_BIT);
+  gcry_mpi_point_t point = gcry_mpi_point_new(0);
+  bool are_long = gcry_mpi_ec_decode_point(point, encoded, curve) == 0;
+  const std::array coordinates{gcry_mpi_new(0), gcry_mpi_new(0)};
+  gcry_mpi_point_snatch_get(coordinates[0], coordinates[1], nullptr, point);
+  for (gcry_mpi_t coordinate : coordinates) {
+    are_long &= gcry_mpi_get_nbits(coordinate) > kBitsInThreeWords;
+    gcry_mpi_release(coordinate);
+  }
+  gcry_mpi_release(encoded);
+  gcry_ctx_release(curve);
+  return are_long;
+}
+
 bool ed25519_verify(const PublicKey& key, Bytes message, const Signature& signature) {
+  if (!has_long_coordinates(key)) {
+    return false;
+  }
   const Expression halves =
       expression("(sig-val (eddsa (r %b) (s %b)))", Bytes(signature).first(kHalfSignature),
                  Bytes(signature).last(kHalfSignature));

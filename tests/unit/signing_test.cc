@@ -37,6 +37,22 @@ TEST(Signing, NoiseIsRefusedAsAKeyOrASignature) {
   }
 }
 
+TEST(Signing, KeysWithAShortCoordinateAreRefusedWithoutAnAbort) {
+  const Signature signature = SigningKey({}).sign("label", {});
+  for (size_t at = 0; at < sizeof(PublicKey); ++at) {
+    for (const int value : {1, 2, 3, 5, 128}) {
+      PublicKey key{};
+      key[at] = static_cast<std::byte>(value);
+      EXPECT_FALSE(is_signed_by(key, "label", {}, signature));
+    }
+  }
+  PublicKey minus_one;  // Its other coordinate is zero.
+  minus_one.fill(std::byte{0xff});
+  minus_one.front() = std::byte{0xec};
+  minus_one.back() = std::byte{0x7f};
+  EXPECT_FALSE(is_signed_by(minus_one, "label", {}, signature));
+}
+
 TEST(Signing, NamesOfAnyLengthKeepTheirKeyAndNeverMakeOneUp) {
   const PublicKey key = SigningKey({}).public_key();
   for (size_t length = 0; length <= sizeof(Name); ++length) {
