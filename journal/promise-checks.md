@@ -762,4 +762,7 @@ slow or failing disks, and saving through a huge page to a real one, since nearl
 
 Three simulations of a lost zone or a cut rack ran twenty times as long as before the tiers. A repair that had only local disk asked for donors at every step, and waiting page-outs asked for any room.
 The two became one search, which always found local disk, kept the stripe for the repair, and so left the page-outs waiting: one volume leased 2,400 stripes in half a second.
-The repair now does not ask while page-outs wait. A reader sees the same shape in `Mover::wait_for_room`, for a job with a floor above local disk; it has not been seen there.
+The repair now does not ask while page-outs wait. That cured only the lost zone. The cut rack needed one of two more changes, which were made together: a search whose floor was lowered counts as failed,
+and a stripe that is kept for moves opens its tier.
+
+The volume's fuzzer also found that libgcrypt aborts on a public key with a coordinate under 2^192, so a peer with the secret could crash a borrower. Such keys are now refused first.

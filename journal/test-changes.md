@@ -652,3 +652,5 @@ The changelog has each that users can see. That limits stay their owners' is hel
 
 `what_has_not_opted_in_is_never_paged` once lost its small process to a second OOM kill, with no swap allowed. That process is now exempt from the kernel's killer, and the scene checks
 `memory.max`, `memory.oom.group` and the kernel's count of kills directly. A second reader asked for more than the group's check; the scene would still miss the host's watchdog choosing that process.
+
+`test_priorities` is new, and has moved to the long suite unchanged. It passed twice, and ran out of its 240 s once, beside three builds (bug 1541).

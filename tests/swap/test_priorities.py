@@ -6,7 +6,8 @@ from harness.network import private_network
 from swap.guests import HERE
 from swap.outside import Donors
 
-pytestmark = [pytest.mark.guest, pytest.mark.repeats]
+# It takes two to four minutes, and can run out of time: bug 1541.
+pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 
 def test_a_host_that_had_plenty_runs_out_of_memory_and_goes_on_paging(cleanup, start_cluster):
