@@ -654,3 +654,5 @@ The changelog has each that users can see. That limits stay their owners' is hel
 `memory.max`, `memory.oom.group` and the kernel's count of kills directly. A second reader asked for more than the group's check; the scene would still miss the host's watchdog choosing that process.
 
 `test_priorities` is new, and has moved to the long suite unchanged. It passed twice, and ran out of its 240 s once, beside three builds (bug 1541).
+
+The simulated loss of a zone may take 900 s of real time, not 300. With 4+2 it takes over 200 s on a 2.8 GHz Xeon, at 5f660645 too, mostly in the simulator's resending on cut connections. What it asserts is unchanged. This had no second reader.

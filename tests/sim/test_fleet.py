@@ -75,6 +75,7 @@ def test_reads_stay_within_their_racks():
     assert figures["cut-rack"]["pages_read"] >= 0.99 * figures["cut-rack"]["pages_asked_for"] > 0
 
 
+@pytest.mark.timeout(900)  # The code's run takes a slow processor four minutes. Its limits are in simulated time.
 @pytest.mark.parametrize("protection", ["2", "4+2"])
 def test_a_lost_zone_takes_no_page_of_the_survivors(protection):
     assert_intact(simulate(*SMALL, "--zones=2", f"--protection={protection}",
