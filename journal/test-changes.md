@@ -656,3 +656,6 @@ The changelog has each that users can see. That limits stay their owners' is hel
 `test_priorities` is new, and has moved to the long suite unchanged. It passed twice, and ran out of its 240 s once, beside three builds (bug 1541).
 
 The simulated loss of a zone may take 900 s of real time, not 300. With 4+2 it takes over 200 s on a 2.8 GHz Xeon, at 5f660645 too, mostly in the simulator's resending on cut connections. What it asserts is unchanged. This had no second reader.
+
+`test_random_steps_match_the_model` is taken to hang after 420 s, not 120. With one thread, beside 47 other jobs on ten slow cores, it took 92 s, 118 s and once over 120. Its steps and checks are unchanged.
+Whether the server's ordinary priority has slowed it there was not measured. This had no second reader.

@@ -38,10 +38,10 @@ except OSError as error:
 """
 
 
-def expect_pass(contain, limit_mib, *command):
+def expect_pass(contain, limit_mib, *command, seconds=120):
     may_burst = not V2 and command[1] not in NEVER_EXCUSED
     container = contain(limit_mib * MIB, *(WITHOUT_RSEQ_ON_V1 if may_burst else ()), *command)
-    outcome = container.finish()
+    outcome = container.finish(seconds)
     if may_burst and NO_ROOM_FOR_A_CALL.match(outcome.log) and "wrong data" not in outcome.log:
         assert container.host.status()["totals"]["pages_lost"] == 0  # A call that meets one gets EFAULT too.
         pytest.xfail("bug 1351: on cgroup v1, a call can fail while other threads burst")
@@ -66,11 +66,12 @@ def test_a_program_that_fits_is_left_alone_though_most_of_its_limit_cannot_be_pa
 
 
 @pytest.mark.lengthy
+@pytest.mark.timeout(480)  # One thread waits for each page in turn, behind all the other tests' pages.
 @pytest.mark.parametrize("program, threads", [("model", 1), ("model", 8), ("model_static", 4)])
 def test_random_steps_match_the_model(contain, program, threads):
     seed, limit_mib = os.environ.get("SPILLWAY_TEST_SEED") or random.randrange(10**9), 48
     print(f"SPILLWAY_TEST_SEED={seed}")
-    expect_pass(contain, limit_mib, PROGRAMS / program, seed, 3 * limit_mib, threads, 5000 // threads)
+    expect_pass(contain, limit_mib, PROGRAMS / program, seed, 3 * limit_mib, threads, 5000 // threads, seconds=420)
 
 
 def test_a_leak_check_ends(contain):
