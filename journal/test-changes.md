@@ -659,3 +659,5 @@ The simulated loss of a zone may take 900 s of real time, not 300. With 4+2 it t
 
 `test_random_steps_match_the_model` is taken to hang after 420 s, not 120. With one thread, beside 47 other jobs on ten slow cores, it took 92 s, 118 s and once over 120. Its steps and checks are unchanged.
 Whether the server's ordinary priority has slowed it there was not measured. This had no second reader.
+
+The guest of `test_the_queues_hold_64_mib_at_most` gets 900 s, not 240. It ran out of time in two runs of three on slow processors, the last time after the bound had held, and is about as slow at 5f660645. This had no second reader.
