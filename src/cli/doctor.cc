@@ -92,7 +92,7 @@ void examine_agent(const DoctorOptions& options, Report& report) {
   report.add("swap", doctor::check_swap(options.agent));
   report.add("swap", doctor::check_swap_settings(*status, *terms));
   report.add("sweep", {doctor::check_sweep()});
-  report.add("policy", {doctor::check_policy()});
+  report.add("policy", {doctor::check_policy(), doctor::check_joins()});
   if (!status->needs_swap_off.empty()) {
     terms->protection =
         swap::folder::read_settings().value_or({}).protection().value_or(terms->protection);

@@ -13,8 +13,9 @@ start_lone_host
 grep -c la57 /proc/cpuinfo | grep -qx {la57} || fail "the page tables have the wrong number of levels"
 spillway doctor | grep "page tables can be read" || fail "doctor finds no page tables"
 policy_chooses y always
-policy_chooses y never
-policy_chooses n never
+policy_chooses y madvise
+policy_chooses n madvise
+policy_obeys_never
 stop_host
 """
 

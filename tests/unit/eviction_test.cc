@@ -63,11 +63,14 @@ class ModelTables : public RegionSource {
   }
 
   Counts counts;
-  bool is_shared = false;  // Its page tables do not show what is in swap.
-  Planner::Mood mood{.is_pressed = true};
+  bool is_shared = false;          // Its page tables do not show what is in swap.
+  bool refuses_page_outs = false;  // As when the allowance is used up.
+  Planner::Mood mood{.is_pressed = true, .may_join = true};
 
   Instant now() const { return now_; }
   size_t count_huge() const { return std::ranges::count_if(regions_, &RegionSample::is_huge); }
+
+  void advise_a_victim() { follow(planner_.take_victim(0s, mood, now_).value()); }
 
   size_t region_ins_of(const RegionTrace& trace) {
     const size_t before = counts.region_ins;
@@ -83,7 +86,7 @@ class ModelTables : public RegionSource {
         follow(advice);
       }
       while (std::ranges::count_if(regions_, is_resident) > static_cast<ptrdiff_t>(limit_)) {
-        if (const std::optional<Advice> victim = planner_.take_victim(0s, now_)) {
+        if (const std::optional<Advice> victim = planner_.take_victim(0s, mood, now_)) {
           follow(*victim);
         } else {
           page_out(regions_[hand_++ % regions_.size()]);
@@ -131,21 +134,26 @@ class ModelTables : public RegionSource {
   }
 
   void follow(const Advice& advice) {
+    const bool joins = advice.kind == Advice::Kind::kJoinAndPageOut;
     for (size_t i = 0; i < advice.regions; ++i) {
       RegionSample& region = regions_[advice.first.start / kRegionBytes + i];
+      if (advice.kind == Advice::Kind::kSplit) {
+        region.is_huge = false;
+        continue;
+      }
       region.accessed = {};
-      if (advice.joins()) {
+      if (joins) {
         region.is_huge = true;
         region.present.fill(0xffff);
         region.dirty.fill(0xffff);
       }
-      if (advice.freed_bytes != 0) {
+      if (advice.freed_bytes != 0 && !refuses_page_outs) {
         counts.huge_outs += region.is_huge ? 1 : 0;
         counts.small_dirty_outs += !region.is_huge && region.dirty[0] != 0 ? 1 : 0;
         page_out(region);
       }
     }
-    planner_.note_end(advice, advice.joins(), now_);
+    planner_.note_end(advice, joins ? 1 : 0, now_);
   }
 
   const size_t limit_;
@@ -218,14 +226,29 @@ TEST(EvictionTest, RegionsWithFewHolesLeaveWithoutGrowing) {
   EXPECT_EQ(process.counts.huge_outs + process.count_huge(), 0);
 }
 
-TEST(EvictionTest, BusyRegionsAreJoinedOnlyWhenThatIsAllowed) {
+TEST(EvictionTest, RegionsThatStayAreNeverJoined) {
   ModelTables process(kModelRegions, kModelRegions);
-  process.mood = {.may_join = false};
   process.run(loops_over(0, kModelRegions, 20));
   EXPECT_EQ(process.count_huge(), 0);
-  process.mood = {.may_join = true};
-  process.run(loops_over(0, kModelRegions, 20));
-  EXPECT_EQ(process.count_huge(), kModelRegions);
+}
+
+TEST(EvictionTest, RegionsLeaveAsTheyAreWhereJoinsAreNotAllowed) {
+  ModelTables process(kModelRegions, kModelLimit);
+  process.mood.may_join = false;
+  process.counts = {};
+  process.run(loops_over(0, kModelRegions, 4));
+  EXPECT_GT(process.counts.small_dirty_outs, 0);
+  EXPECT_EQ(process.counts.huge_outs + process.count_huge(), 0);
+}
+
+TEST(EvictionTest, AJoinedRegionThatHasNotLeftIsSplit) {
+  ModelTables process(kModelRegions, kModelRegions);
+  process.run(loops_over(0, 1, 2000));
+  process.refuses_page_outs = true;
+  process.advise_a_victim();
+  ASSERT_EQ(process.count_huge(), 1);
+  process.run(loops_over(0, 1, 5));
+  EXPECT_EQ(process.count_huge(), 0);
 }
 
 TEST(EvictionTest, TheBitsOfBusySmallPagesAreSeldomCleared) {
@@ -276,7 +299,7 @@ TEST(FaultPatternTest, TurnsSparseAndBackOnlyAfterSeveralVotes) {
       EXPECT_EQ(pattern.is_sparse(), was_sparse);
       counts.major_faults += 1000;
       counts.pages_in += 1000 * pages_per_fault;
-      pattern.follow(counts, 1);
+      pattern.follow(counts);
     }
     EXPECT_EQ(pattern.is_sparse(), pages_per_fault == 1);
   }

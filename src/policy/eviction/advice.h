@@ -8,7 +8,7 @@ namespace spillway::policy {
 struct Advice {
   enum class Kind : uint8_t {
     kClear,  // The accessed bits.
-    kJoin,   // Into a huge page.
+    kSplit,  // A huge page that we joined, and that has not left after all.
     kPageOut,
     kPageOutHuge,
     kJoinAndPageOut,
@@ -20,8 +20,7 @@ struct Advice {
   ChunkSet chunks = kAllChunks;
   uint64_t freed_bytes = 0;  // Zero unless it pages out.
   bool needs_writing = false;
-
-  bool joins() const { return kind == Kind::kJoin || kind == Kind::kJoinAndPageOut; }
+  uint64_t joined_frame = 0;  // Only for kSplit: the first of that huge page.
 };
 
 }  // namespace spillway::policy

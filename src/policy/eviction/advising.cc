@@ -1,28 +1,18 @@
 #include "policy/eviction/advising.h"
 
-#include <algorithm>
+#include <span>
 
 #include "container/advice.h"
 #include "os/pidfd.h"
+#include "policy/eviction/joining.h"
 #include "policy/pagemap.h"
 
 namespace spillway::policy {
 namespace {
 
-constexpr int kAdviceCollapse = 25;  // MADV_COLLAPSE, which the C library lacks.
 // With more, the first are written before they are back on the kernel's list, and then are not
 // moved to its end.
 constexpr unsigned kMostDirtyChunksAtOnce = 2;
-
-// Joining would copy the pages that a fork shares, fetch those in swap, and fill holes.
-bool join(const Fd& process, const Pagemap& pagemap, Range region) {
-  const Pagemap::Entries entries = pagemap.region(region.start);
-  constexpr uint64_t kOwn = Pagemap::kPresent | Pagemap::kMappedOnlyHere;
-  const auto is_own = [](uint64_t entry) {
-    return (entry & (kOwn | Pagemap::kFileOrShared)) == kOwn;
-  };
-  return std::ranges::all_of(entries, is_own) && advise(process, region, kAdviceCollapse);
-}
 
 std::vector<Written> page_out(const Fd& process, const Pagemap& pagemap, const Advice& advice,
                               bool is_huge) {
@@ -49,24 +39,23 @@ std::vector<Written> page_out(const Fd& process, const Pagemap& pagemap, const A
 
 }  // namespace
 
-Outcome carry_out(const Advice& advice) {
+Outcome carry_out(const Advice& advice, SoftLimit& limit) {
   Outcome outcome;
   const Result<Fd> process = open_pidfd(advice.first.process);
   if (!process) {
     return outcome;
   }
-  const Range range = Range::of_pages(advice.first.start, advice.regions * kRegionPages);
   if (advice.kind == Advice::Kind::kClear) {
-    advise(*process, range, MADV_COLD);
-    return outcome;
-  }
-  const Pagemap pagemap(advice.first.process);
-  outcome.is_huge = advice.kind == Advice::Kind::kPageOutHuge ||
-                    (advice.joins() && join(*process, pagemap, range));
-  if (advice.kind == Advice::Kind::kJoin) {
-    advise(*process, range, MADV_COLD);
+    advise(*process, Range::of_pages(advice.first.start, advice.regions * kRegionPages), MADV_COLD);
+  } else if (advice.kind == Advice::Kind::kSplit) {
+    const bool is_split = split_joined(*process, advice.first, advice.joined_frame);
+    outcome.joined_frame = is_split ? 0 : advice.joined_frame;
   } else {
-    outcome.written = page_out(*process, pagemap, advice, outcome.is_huge);
+    if (advice.kind == Advice::Kind::kJoinAndPageOut) {
+      outcome.joined_frame = join(*process, advice.first, limit);
+    }
+    outcome.is_huge = advice.kind == Advice::Kind::kPageOutHuge || outcome.joined_frame != 0;
+    outcome.written = page_out(*process, Pagemap(advice.first.process), advice, outcome.is_huge);
   }
   return outcome;
 }

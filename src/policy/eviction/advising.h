@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "policy/eviction/advice.h"
+#include "policy/soft_limit.h"
 
 namespace spillway::policy {
 
@@ -13,11 +14,12 @@ struct Written {
 };
 
 struct Outcome {
-  bool is_huge = false;  // It was joined, or left as the huge page that it was.
+  bool is_huge = false;       // It was joined, or left as the huge page that it was.
+  uint64_t joined_frame = 0;  // The first of a huge page that we joined, and have not split.
   std::vector<Written> written;
 };
 
 // Gives the advice to the kernel, by process_madvise(). It can wait for the swap device.
-Outcome carry_out(const Advice& advice);
+Outcome carry_out(const Advice& advice, SoftLimit& limit);
 
 }  // namespace spillway::policy

@@ -4,9 +4,9 @@
 #include <set>
 
 #include "container/cgroups/cgroup.h"
-#include "policy/eviction/frames.h"
 #include "policy/eviction/page_tables.h"
 #include "policy/eviction/planner.h"
+#include "policy/frames.h"
 
 namespace spillway::policy {
 

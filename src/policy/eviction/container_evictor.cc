@@ -7,7 +7,7 @@
 namespace spillway::policy {
 namespace {
 
-// A join's huge page is charged past a soft limit, which is too much for a smaller container.
+// Under a soft limit, the room that joins need is too much of a smaller container.
 constexpr uint64_t kLeastSoftLimit = 64 * kMiB;
 constexpr uint64_t kWatchedFromPercent = 40;  // Of the limit.
 // Between steps. Near its limit a container may take this part of the limit meanwhile.
@@ -33,9 +33,6 @@ constexpr size_t kMostPendingPageOuts = 6;
 constexpr size_t kMostPendingUpkeep = 64;
 // Advice that waits for a full device holds the lock on the process's mappings meanwhile.
 constexpr uint64_t kMostBytesUnderWay = 32 * kMiB;
-constexpr uint64_t kJoinedEarlyPercent = 10;  // Of the limit.
-// A huge page is charged before its small ones are freed, which must not page a job that fits.
-constexpr uint64_t kRoomForJoining = 4 * kRegionBytes;
 constexpr uint64_t kMostCodeDivisor = 32;  // Of the limit. Further mapped files are taken for data.
 
 // The kernel's own choice is likely to be better than a victim of less worth. It also sees memory
@@ -47,10 +44,12 @@ constexpr Duration kLeastWorthBesideUnseenMemory = 2s;
 
 ContainerEvictor::ContainerEvictor(Cgroup cgroup, EvictionTools& tools)
     : cgroup_(std::move(cgroup)),
+      join_gate_(tools.join_gate),
+      soft_limit_(std::make_shared<SoftLimit>(cgroup_.path())),
       regions_(cgroup_, tools.tables, tools.frames),
       written_(tools.frames),
-      page_outs_(tools.page_outs),
-      upkeep_(tools.upkeep) {}
+      page_outs_(tools.page_outs, soft_limit_),
+      upkeep_(tools.upkeep, soft_limit_) {}
 
 ContainerEvictor::~ContainerEvictor() {
   if (sent_.all() != 0) {
@@ -79,23 +78,15 @@ Instant ContainerEvictor::step(const Pressure& pressure, Instant now) {
     return now + kCountersInterval;
   }
   const uint64_t free = find_free_bytes(pressure, usage, now);
-  const bool may_join =
-      !faults_.is_busy() &&
-      (is_spilling || usage + kRoomForJoining <= pressure.limit + parts_.page_cache);
-  if (pressure.may_page_out && planner_.resident_bytes() != 0) {
-    const uint64_t headroom = headroom_.wanted(pressure.limit, is_spilling);
-    if (free < headroom) {
-      make_room(headroom - free, now);
-    }
-    if (is_pressed(now) && may_join && page_outs_.count() + upkeep_.count() == 0) {
-      if (const auto join =
-              planner_.take_early_join(pressure.limit / 100 * kJoinedEarlyPercent, now)) {
-        upkeep_.add(*join, now);
-      }
-    }
+  soft_limit_->follow(pressure);
+  const bool fits = pressure.swapped_bytes <= free;
+  const bool may_join = join_gate_.is_open(now) && !fits;
+  const uint64_t headroom = headroom_.wanted(pressure.limit, is_spilling);
+  if (pressure.may_page_out && planner_.resident_bytes() != 0 && free < headroom) {
+    make_room(headroom - free, {.is_pressed = true, .may_join = may_join}, now);
   }
   if (now >= next_look(pressure.limit, now) && upkeep_.count() < kMostPendingUpkeep) {
-    look(may_join, now);
+    look({.is_pressed = is_pressed(now), .may_join = may_join}, now);
   }
   const uint64_t taken_per_step =
       is_pressed(now) ? pressure.limit / kTakenPerStepDivisor : pressure.limit;
@@ -105,10 +96,10 @@ Instant ContainerEvictor::step(const Pressure& pressure, Instant now) {
 
 void ContainerEvictor::collect_outcomes(Instant now) {
   for (const auto& [advice, outcome] : upkeep_.collect()) {
-    planner_.note_end(advice, outcome.is_huge, now);
+    planner_.note_end(advice, outcome.joined_frame, now);
   }
   for (const auto& [advice, outcome] : page_outs_.collect()) {
-    planner_.note_end(advice, outcome.is_huge, now);
+    planner_.note_end(advice, outcome.joined_frame, now);
     (outcome.is_huge        ? sent_.huge
      : advice.needs_writing ? sent_.small
                             : sent_.clean) += advice.freed_bytes;
@@ -122,7 +113,7 @@ void ContainerEvictor::read_counters(Instant now) {
   parts_ = cgroup_.breakdown();
   const double seconds = to_seconds(now - std::exchange(counters_read_at_, now));
   headroom_.follow(parts_.anonymous + parts_.shared + sent_.all(), seconds);
-  faults_.follow({parts_.faults, parts_.major_faults, parts_.swapped_in / kPageSize}, seconds);
+  faults_.follow({parts_.major_faults, parts_.swapped_in / kPageSize});
 }
 
 // Cached files count as free, since the kernel drops them, but for a program's code. A container
@@ -132,7 +123,7 @@ uint64_t ContainerEvictor::find_free_bytes(const Pressure& pressure, uint64_t us
                                  pressure.limit / kMostCodeDivisor);
   const uint64_t used = pressure.swapped_bytes != 0
                             ? minus_or_zero(usage, minus_or_zero(parts_.page_cache, code))
-                            : std::min(usage, parts_.anonymous + parts_.shared);
+                            : std::min(usage, lasting_bytes());
   const uint64_t free = minus_or_zero(pressure.limit, used);
   if (used > peak_ + pressure.limit / 100) {
     peak_ = used;
@@ -144,11 +135,17 @@ uint64_t ContainerEvictor::find_free_bytes(const Pressure& pressure, uint64_t us
   return free;
 }
 
+// What is resident, and could leave only through swap. Pages that were given back with MADV_FREE
+// count as anonymous until the kernel drops them, but are on its lists of cached files.
+uint64_t ContainerEvictor::lasting_bytes() const {
+  return std::min(parts_.anonymous + parts_.shared, parts_.unlocked + parts_.locked);
+}
+
 bool ContainerEvictor::is_pressed(Instant now) const {
   return now - pressed_at_ < kPressedFor;
 }
 
-void ContainerEvictor::make_room(uint64_t lacking, Instant now) {
+void ContainerEvictor::make_room(uint64_t lacking, Planner::Mood mood, Instant now) {
   const WrittenPages::Bytes written = written_.count(now);
   const bool sees_most = planner_.resident_bytes() > (parts_.anonymous + parts_.shared) / 4 * 3;
   while (written.all + page_outs_.freed_bytes() < lacking &&
@@ -156,7 +153,7 @@ void ContainerEvictor::make_room(uint64_t lacking, Instant now) {
          page_outs_.count() < kMostPendingPageOuts) {
     pressed_at_ = now;
     const std::optional<Advice> victim =
-        planner_.take_victim(sees_most ? kLeastWorth : kLeastWorthBesideUnseenMemory, now);
+        planner_.take_victim(sees_most ? kLeastWorth : kLeastWorthBesideUnseenMemory, mood, now);
     if (!victim) {
       return;
     }
@@ -164,7 +161,7 @@ void ContainerEvictor::make_room(uint64_t lacking, Instant now) {
   }
 }
 
-void ContainerEvictor::look(bool may_join, Instant now) {
+void ContainerEvictor::look(Planner::Mood mood, Instant now) {
   if (planner_.is_between_passes()) {
     const uint64_t earlier = std::exchange(taken_by_kernel_, planner_.bytes_taken_by_kernel());
     if (taken_by_kernel_ > earlier + kRegionBytes) {
@@ -173,7 +170,6 @@ void ContainerEvictor::look(bool may_join, Instant now) {
     pass_began_at_ = now;
   }
   const Duration before = thread_cpu_time();
-  const Planner::Mood mood{.is_pressed = is_pressed(now), .may_join = may_join};
   for (const Advice& advice : planner_.look(kRegionsPerSlice, mood, now)) {
     upkeep_.add(advice, now);
   }

@@ -3,6 +3,7 @@
 #include "policy/eviction/cgroup_regions.h"
 #include "policy/eviction/fault_pattern.h"
 #include "policy/eviction/headroom.h"
+#include "policy/eviction/join_gate.h"
 #include "policy/eviction/pending_advice.h"
 #include "policy/eviction/written_pages.h"
 #include "policy/pressure.h"
@@ -14,7 +15,8 @@ struct EvictionTools {
   PageTables tables;
   Frames frames;
   AdviceQueue& page_outs;
-  AdviceQueue& upkeep;  // Clearing and joining, which must not wait behind page-outs.
+  AdviceQueue& upkeep;  // Clearing and splitting, which must not wait behind page-outs.
+  JoinGate join_gate{upkeep};
 };
 
 // Keeps room ready under one container's limit: it reads the cgroup, lets the planner look, and
@@ -44,11 +46,14 @@ class ContainerEvictor {
   void read_counters(Instant now);
   uint64_t find_free_bytes(const Pressure& pressure, uint64_t usage, Instant now);
   bool is_pressed(Instant now) const;
-  void make_room(uint64_t lacking, Instant now);
-  void look(bool may_join, Instant now);
+  uint64_t lasting_bytes() const;
+  void make_room(uint64_t lacking, Planner::Mood mood, Instant now);
+  void look(Planner::Mood mood, Instant now);
   Instant next_look(uint64_t limit, Instant now) const;
 
   const Cgroup cgroup_;
+  JoinGate& join_gate_;
+  const std::shared_ptr<SoftLimit> soft_limit_;
   CgroupRegions regions_;
   Planner planner_{regions_};
   Headroom headroom_;

@@ -1,11 +1,8 @@
 #include "policy/eviction/fault_pattern.h"
 
-#include <utility>
-
 namespace spillway::policy {
 namespace {
 
-constexpr double kBusyFaultsPerSecond = 20000;
 // A vote is taken after this many of either, and three in a row change the verdict.
 constexpr uint64_t kMajorFaultsPerVote = 1000;
 constexpr uint64_t kPagesPerVote = 32000;
@@ -16,9 +13,7 @@ constexpr uint64_t kDenseFrom = 12;
 
 }  // namespace
 
-void FaultPattern::follow(const Counts& counts, double seconds_since_last) {
-  const uint64_t faults = counts.faults - std::exchange(faults_, counts.faults);
-  faults_per_second_ = (faults_per_second_ + static_cast<double>(faults) / seconds_since_last) / 2;
+void FaultPattern::follow(const Counts& counts) {
   const uint64_t pages = counts.pages_in - judged_.pages_in;
   const uint64_t major_faults = counts.major_faults - judged_.major_faults;
   if (counts.pages_in == 0) {  // Those were faults on files.
@@ -32,10 +27,6 @@ void FaultPattern::follow(const Counts& counts, double seconds_since_last) {
       is_sparse_ = looks_sparse;
     }
   }
-}
-
-bool FaultPattern::is_busy() const {
-  return faults_per_second_ > kBusyFaultsPerSecond;
 }
 
 }  // namespace spillway::policy

@@ -9,22 +9,17 @@ class FaultPattern {
  public:
   // Since the container began.
   struct Counts {
-    uint64_t faults = 0;
     uint64_t major_faults = 0;
     uint64_t pages_in = 0;
   };
 
-  void follow(const Counts& counts, double seconds_since_last);
+  void follow(const Counts& counts);
 
   // Its pages come back one or two at a time. The kernel's lists then choose better than chunks
   // can.
   bool is_sparse() const { return is_sparse_; }
-  // Joining a region holds up its process's faults for a millisecond, and would now hold up many.
-  bool is_busy() const;
 
  private:
-  uint64_t faults_ = 0;
-  double faults_per_second_ = 0;
   Counts judged_;
   int votes_for_change_ = 0;
   bool is_sparse_ = false;

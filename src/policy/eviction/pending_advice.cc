@@ -10,7 +10,9 @@ struct PendingAdvice::Mailbox {
 };
 
 struct PendingAdvice::Task {
-  Task(const Advice& given, std::shared_ptr<Mailbox> to) : advice(given), mailbox(std::move(to)) {}
+  Task(const Advice& given, std::shared_ptr<Mailbox> to) : advice(given), mailbox(std::move(to)) {
+    outcome.joined_frame = advice.joined_frame;
+  }
   Task(const Task&) = delete;
   ~Task() {
     const std::lock_guard lock(mailbox->mutex);
@@ -22,14 +24,14 @@ struct PendingAdvice::Task {
   Outcome outcome;
 };
 
-PendingAdvice::PendingAdvice(AdviceQueue& queue)
-    : queue_(queue), mailbox_(std::make_shared<Mailbox>()) {}
+PendingAdvice::PendingAdvice(AdviceQueue& queue, std::shared_ptr<SoftLimit> limit)
+    : queue_(queue), limit_(std::move(limit)), mailbox_(std::make_shared<Mailbox>()) {}
 
 void PendingAdvice::add(const Advice& advice, Instant now) {
   ++count_;
   freed_bytes_ += advice.freed_bytes;
-  queue_.add(now, [task = std::make_shared<Task>(advice, mailbox_)] {
-    task->outcome = carry_out(task->advice);
+  queue_.add(now, [task = std::make_shared<Task>(advice, mailbox_), limit = limit_] {
+    task->outcome = carry_out(task->advice, *limit);
   });
 }
 

@@ -13,10 +13,10 @@ class PendingAdvice {
  public:
   using Ended = std::vector<std::pair<Advice, Outcome>>;
 
-  explicit PendingAdvice(AdviceQueue& queue);
+  PendingAdvice(AdviceQueue& queue, std::shared_ptr<SoftLimit> limit);
 
   void add(const Advice& advice, Instant now);
-  // Each ends in time, unless swap is stalled. One that the queue has dropped has an empty outcome.
+  // Each ends in time, unless swap is stalled. One that the queue has dropped has changed nothing.
   Ended collect();
 
   size_t count() const { return count_; }
@@ -27,6 +27,7 @@ class PendingAdvice {
   struct Task;
 
   AdviceQueue& queue_;
+  const std::shared_ptr<SoftLimit> limit_;
   const std::shared_ptr<Mailbox> mailbox_;  // The tasks may outlive this object.
   size_t count_ = 0;
   uint64_t freed_bytes_ = 0;

@@ -11,6 +11,7 @@ constexpr unsigned kMostRegionsClearedAtOnce = 8;
 constexpr Duration kRetryAfter = 1s;
 constexpr Duration kHotRegionLookInterval = 200ms;
 constexpr Duration kJoinRetryAfter = 5s;
+constexpr Duration kSplitRetryAfter = 100ms;
 // While victims of this worth make up less than this part of the memory, bits are cleared sooner.
 constexpr Duration kGoodWorth = 500ms;
 constexpr uint64_t kStockDivisor = 16;
@@ -45,7 +46,7 @@ std::vector<Advice> Planner::look(size_t most, Mood mood, Instant now) {
   return advice;
 }
 
-std::optional<RegionSample> Planner::refresh(RegionId id, Region& region, Instant now) {
+std::optional<RegionSample> Planner::refresh(RegionId id, Region& region, Mood mood, Instant now) {
   const std::optional<RegionSample> sample = source_.sample(id);
   region.looked_at = now;
   region.victim.reset();
@@ -63,7 +64,8 @@ std::optional<RegionSample> Planner::refresh(RegionId id, Region& region, Instan
   }
   region.history.observe(*sample, now);
   if (now >= region.page_out_from) {
-    region.victim = choose_victim(id, *sample, region.history, now >= region.join_from, now);
+    const bool may_join = mood.may_join && now >= region.join_from;
+    region.victim = choose_victim(id, *sample, region.history, may_join, now);
   }
   return sample;
 }
@@ -80,16 +82,17 @@ void Planner::look_at(RegionId id, Mood mood, Instant now, std::vector<Advice>& 
   if (region.is_busy || is_known_hot) {
     return;
   }
-  const std::optional<RegionSample> sample = refresh(id, region, now);
-  if (!sample || !region.history.is_due_for_clearing(now, haste)) {
+  if (!refresh(id, region, mood, now)) {
     return;
   }
-  region.is_busy = true;
-  if (mood.may_join && now >= region.join_from && region.history.is_densely_used() &&
-      !sample->is_huge && region.pages == kRegionPages &&
-      2 * count_pages(sample->dirty) > kRegionPages) {
-    advice.push_back({.kind = Advice::Kind::kJoin, .first = id});
-  } else {
+  // A huge page that stays would be copied whole after a fork, stay charged when a part is freed,
+  // and count whole when a part is pinned.
+  if (region.joined_frame != 0 && region.pages != 0 && now >= region.split_from) {
+    region.is_busy = true;
+    advice.push_back(
+        {.kind = Advice::Kind::kSplit, .first = id, .joined_frame = region.joined_frame});
+  } else if (region.history.is_due_for_clearing(now, haste)) {
+    region.is_busy = true;
     add_clearing(id, advice);
   }
 }
@@ -110,13 +113,13 @@ void Planner::end_pass() {
   std::ranges::sort(ranked_, {}, &Victim::worth);
 }
 
-std::optional<Advice> Planner::take_victim(Duration least_worth, Instant now) {
+std::optional<Advice> Planner::take_victim(Duration least_worth, Mood mood, Instant now) {
   while (!ranked_.empty() && ranked_.back().worth >= least_worth) {
     const Victim ranked = ranked_.back();
     ranked_.pop_back();
     Region& region = regions_.at(ranked.advice.first);
     // It may have been used since it was ranked.
-    if (!region.is_busy && refresh(ranked.advice.first, region, now) && region.victim &&
+    if (!region.is_busy && refresh(ranked.advice.first, region, mood, now) && region.victim &&
         region.victim->worth >= ranked.worth / 2) {
       region.is_busy = true;
       return std::exchange(region.victim, std::nullopt)->advice;
@@ -125,37 +128,22 @@ std::optional<Advice> Planner::take_victim(Duration least_worth, Instant now) {
   return std::nullopt;
 }
 
-std::optional<Advice> Planner::take_early_join(uint64_t bytes, Instant now) {
-  uint64_t passed = 0;
-  for (auto each = ranked_.rbegin();
-       each != ranked_.rend() && passed < bytes && each->worth >= kGoodWorth; ++each) {
-    passed += each->advice.freed_bytes;
-    if (each->advice.kind != Advice::Kind::kJoinAndPageOut) {
-      continue;
-    }
-    each->advice.kind = Advice::Kind::kPageOutHuge;  // So that it is tried only once.
-    Region& region = regions_.at(each->advice.first);
-    if (!region.is_busy && refresh(each->advice.first, region, now) && region.victim &&
-        region.victim->advice.kind == Advice::Kind::kJoinAndPageOut &&
-        region.victim->advice.freed_bytes == kRegionBytes) {
-      region.is_busy = true;
-      return Advice{.kind = Advice::Kind::kJoin, .first = each->advice.first};
-    }
-  }
-  return std::nullopt;
-}
-
-void Planner::note_end(const Advice& advice, bool is_huge, Instant now) {
+void Planner::note_end(const Advice& advice, uint64_t joined_frame, Instant now) {
   for (unsigned i = 0; i < advice.regions; ++i) {
     Region& region = regions_.at({advice.first.process, advice.first.start + i * kRegionBytes});
     region.is_busy = false;
-    if (advice.freed_bytes != 0) {
+    if (advice.kind == Advice::Kind::kClear) {
+      region.history.note_cleared(now);
+    } else if (advice.kind == Advice::Kind::kSplit) {
+      region.joined_frame = joined_frame;
+      region.split_from = now + kSplitRetryAfter;
+    } else {
       region.was_paged_out = true;
       region.history.note_paged_out(advice.chunks);
-    } else {
-      region.history.note_cleared(now);
     }
-    if (advice.joins() && !is_huge) {
+    if (advice.kind == Advice::Kind::kJoinAndPageOut && joined_frame != 0) {
+      region.joined_frame = joined_frame;
+    } else if (advice.kind == Advice::Kind::kJoinAndPageOut) {
       region.join_from = now + kJoinRetryAfter;
     }
   }

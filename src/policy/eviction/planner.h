@@ -19,27 +19,26 @@ class RegionSource {
   virtual std::optional<RegionSample> sample(RegionId id) = 0;
 };
 
-// Decides which of one container's regions to age, join and page out. It makes no system call.
-// It gives no further advice for a region until it is told that the last has ended.
+// Decides which of one container's regions to age and to page out, and how. It makes no system
+// call. It gives no further advice for a region until it is told that the last has ended.
 class Planner {
  public:
   struct Mood {
     bool is_pressed = false;  // Pages are leaving, or soon will.
-    bool may_join = true;     // Also regions that are not leaving, if they have no holes.
+    bool may_join = false;    // Regions that are leaving. No other is ever joined.
   };
 
   explicit Planner(RegionSource& source) : source_(source) {}
 
-  // Looks at up to `most` regions, from where it left off, and gives the clearing and joining that
-  // they need. At the end of each pass over all regions it ranks the victims anew.
+  // Looks at up to `most` regions, from where it left off, and gives the clearing and splitting
+  // that they need. At the end of each pass over all regions it ranks the victims anew.
   std::vector<Advice> look(size_t most, Mood mood, Instant now);
   bool is_between_passes() const { return next_ == listed_.size(); }
 
   // The best, unless it is worth less than `least_worth`.
-  std::optional<Advice> take_victim(Duration least_worth, Instant now);
-  // One that will have to be joined when it leaves, among the first `bytes` to go.
-  std::optional<Advice> take_early_join(uint64_t bytes, Instant now);
-  void note_end(const Advice& advice, bool is_huge, Instant now);
+  std::optional<Advice> take_victim(Duration least_worth, Mood mood, Instant now);
+  // `joined_frame` is as in Outcome.
+  void note_end(const Advice& advice, uint64_t joined_frame, Instant now);
 
   // As of the last pass.
   uint64_t resident_bytes() const { return resident_bytes_; }
@@ -53,16 +52,18 @@ class Planner {
     RegionHistory history;
     std::optional<Victim> victim;
     uint64_t pass = 0;
+    uint64_t joined_frame = 0;  // Of a huge page that we joined, and have not split.
     unsigned pages = 0;
     unsigned swapped_pages = 0;
     bool is_busy = false;
     bool was_paged_out = false;  // By us, since the last look.
     Instant looked_at{};
     Instant join_from{};
+    Instant split_from{};
     Instant page_out_from{};
   };
 
-  std::optional<RegionSample> refresh(RegionId id, Region& region, Instant now);
+  std::optional<RegionSample> refresh(RegionId id, Region& region, Mood mood, Instant now);
   void look_at(RegionId id, Mood mood, Instant now, std::vector<Advice>& advice);
   void end_pass();
 

@@ -48,8 +48,6 @@ void RegionHistory::observe(const RegionSample& sample, Instant now) {
   accessed_pages_ = count_pages(sample.accessed);
   is_partly_freed_ |= is_huge_ && swapped == 0 && count_pages(sample.present) < kRegionPages;
   is_huge_ = sample.is_huge;
-  is_full_ = count_pages(sample.present) >= kNearlyAllPages;
-  has_been_out_ |= swapped != 0;
 }
 
 void RegionHistory::begin_uses(ChunkSet chunks, Instant now) {
@@ -75,8 +73,6 @@ void RegionHistory::end_uses(ChunkSet chunks, Instant now) {
 
 void RegionHistory::note_cleared(Instant now) {
   end_uses(std::exchange(accessed_, 0), now);
-  dense_uses_ = was_full_when_cleared_ && accessed_pages_ >= kNearlyAllPages ? dense_uses_ + 1 : 0;
-  was_full_when_cleared_ = is_full_;
   accessed_pages_ = 0;
   is_partly_freed_ = false;
   cleared_at_ = now;
@@ -90,13 +86,6 @@ bool RegionHistory::is_due_for_clearing(Instant now, int haste) const {
       std::max<Duration>(kWaitForFewBits, kWaitPerBit * (is_huge_ ? 1 : accessed_pages_));
   return is_partly_freed_ || (accessed_ != 0 && now > grew_at_ &&
                               now - cleared_at_ >= std::min(wait_, longest) / haste);
-}
-
-// Memory that has come back from swap may well leave again, and joining would lose its copy there.
-bool RegionHistory::is_densely_used() const {
-  constexpr unsigned kUsesAfterReturn = 4;
-  return accessed_pages_ >= kNearlyAllPages &&
-         dense_uses_ >= (has_been_out_ ? kUsesAfterReturn : 1);
 }
 
 Duration RegionHistory::likely_rest(unsigned chunk, Instant now) const {

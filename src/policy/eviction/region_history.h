@@ -22,8 +22,6 @@ class RegionHistory {
 
   // `haste` divides the waits.
   bool is_due_for_clearing(Instant now, int haste) const;
-  // Nearly all of its pages were used again after each of the last clearings.
-  bool is_densely_used() const;
   ChunkSet idle_chunks() const { return present_ & ~accessed_; }
 
   // How much longer an idle chunk is likely to stay unused. One that has been used at an interval
@@ -47,12 +45,8 @@ class RegionHistory {
   ChunkSet swapped_ = 0;
   ChunkSet paged_out_ = 0;
   unsigned accessed_pages_ = 0;
-  unsigned dense_uses_ = 0;
   bool is_huge_ = false;
   bool is_partly_freed_ = false;  // Since it was a huge page, and not cleared since.
-  bool was_full_when_cleared_ = false;
-  bool is_full_ = false;
-  bool has_been_out_ = false;
   Instant cleared_at_;
   Instant grew_at_;
   Duration wait_;  // From one clearing to the next.

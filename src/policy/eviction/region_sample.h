@@ -8,9 +8,6 @@
 
 namespace spillway::policy {
 
-// With this many pages a region counts as full, or as used throughout.
-constexpr unsigned kNearlyAllPages = kRegionPages * 7 / 8;
-
 // One region of one process.
 struct RegionId {
   pid_t process = 0;

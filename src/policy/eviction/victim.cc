@@ -7,6 +7,7 @@ namespace {
 
 // The kernel shoots down the TLB once for each dirty page. Joining costs about as much as these.
 constexpr unsigned kFewestDirtyPagesToJoin = 64;
+constexpr unsigned kFewestIdlePagesToJoin = kRegionPages * 7 / 8;
 constexpr unsigned kFewestPages = 4;
 // Each run costs a wait when it comes back, which is small beside this many pages.
 constexpr double kLongRunPages = 96;
@@ -37,7 +38,7 @@ std::optional<Victim> price(RegionId id, const RegionSample& sample, ChunkSet ch
   if (sample.is_huge) {
     advice.kind = Advice::Kind::kPageOutHuge;
   }
-  if (may_join && is_joinable(sample) && pages >= kNearlyAllPages &&
+  if (may_join && is_joinable(sample) && pages >= kFewestIdlePagesToJoin &&
       dirty >= kFewestDirtyPagesToJoin) {
     advice.kind = Advice::Kind::kJoinAndPageOut;
     advice.needs_writing = true;

@@ -4,7 +4,7 @@
 
 #include "base/clock.h"
 #include "policy/eviction/advising.h"
-#include "policy/eviction/frames.h"
+#include "policy/frames.h"
 
 namespace spillway::policy {
 

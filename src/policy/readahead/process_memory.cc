@@ -1,7 +1,5 @@
 #include "policy/readahead/process_memory.h"
 
-#include <atomic>
-
 #include "base/bits.h"
 #include "base/text.h"
 #include "container/advice.h"
@@ -47,36 +45,8 @@ void read_from_swap(pid_t process, Range range) {
 
 }  // namespace
 
-// What the queue's threads share for one cgroup.
-struct ProcessMemory::Fetcher {
-  explicit Fetcher(Path path) : cgroup(std::move(path)) {}
-
-  const Path cgroup;
-  std::atomic<uint64_t> soft_limit = 0;
-  std::atomic<uint64_t> bytes_being_fetched = 0;
-
-  bool has_room() const {
-    return soft_limit == 0 ||
-           to_number(read_file(cgroup / "memory.current").value_or("")) + bytes_being_fetched <=
-               soft_limit;
-  }
-
-  void fetch(pid_t process, Range range) {
-    bytes_being_fetched += range.bytes();
-    if (has_room() ||
-        (write_file(cgroup / "memory.reclaim", std::to_string(range.bytes())) && has_room())) {
-      read_from_swap(process, range);
-    }
-    bytes_being_fetched -= range.bytes();
-  }
-};
-
 ProcessMemory::ProcessMemory(Path cgroup, AdviceQueue& fetches)
-    : fetcher_(std::make_shared<Fetcher>(std::move(cgroup))), fetches_(fetches) {}
-
-void ProcessMemory::set_soft_limit(uint64_t bytes) {
-  fetcher_->soft_limit = bytes;
-}
+    : limit_(std::make_shared<SoftLimit>(std::move(cgroup))), fetches_(fetches) {}
 
 // The page table does not show which shared memory is in swap. So near a shared page, every one
 // that is not mapped is taken to be.
@@ -95,9 +65,11 @@ void ProcessMemory::fetch(pid_t process, Range range, uintptr_t fault) {
   const Instant now = monotonic_now();
   for (uintptr_t start = range.start; start < range.end; start += kFetchedAtOnce) {
     const Range between{std::min(start, fault), std::max(start, fault)};
+    const Range piece = range & Range{start, start + kFetchedAtOnce};
     fetches_.add(now + static_cast<int64_t>(between.pages()) * kTimeToUseAPage,
-                 std::bind_front(&Fetcher::fetch, fetcher_, process,
-                                 range & Range{start, start + kFetchedAtOnce}));
+                 [limit = limit_, process, piece] {
+                   limit->within_room(piece.bytes(), [&] { read_from_swap(process, piece); });
+                 });
   }
 }
 

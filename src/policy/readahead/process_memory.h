@@ -5,6 +5,7 @@
 #include "os/file.h"
 #include "policy/advice_queue.h"
 #include "policy/readahead/memory.h"
+#include "policy/soft_limit.h"
 
 namespace spillway::policy {
 
@@ -14,8 +15,7 @@ class ProcessMemory : public Memory {
  public:
   ProcessMemory(Path cgroup, AdviceQueue& fetches);
 
-  // See Pressure.
-  void set_soft_limit(uint64_t bytes);
+  void follow(const Pressure& pressure) { limit_->follow(pressure); }
 
   // It waits while the process changes its mappings.
   RegionPages swapped_pages(const Fault& near, uintptr_t region_start) override;
@@ -23,9 +23,7 @@ class ProcessMemory : public Memory {
   void give_up(const FetchedPages& fetched) override;
 
  private:
-  struct Fetcher;
-
-  const std::shared_ptr<Fetcher> fetcher_;
+  const std::shared_ptr<SoftLimit> limit_;  // The fetches may outlive this object.
   AdviceQueue& fetches_;
 };
 

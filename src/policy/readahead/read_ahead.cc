@@ -35,7 +35,7 @@ class Dispatcher {
                        }) != 0;
     for (const auto& [cgroup, pressure] : containers) {
       const auto [entry, is_new] = served_.try_emplace(cgroup, cgroup, fetches_);
-      entry->second.memory.set_soft_limit(pressure.is_limit_soft ? pressure.limit : 0);
+      entry->second.memory.follow(pressure);
       entry->second.predictor.set_pressure(pressure);
       has_changed |= is_new;
     }
