@@ -61,7 +61,7 @@ class Frames {
     // other process has its slot. The kernel's headers do not export the number.
     constexpr uint64_t kExclusive = bit(34);
     constexpr uint64_t kWanted = bit(KPF_ANON) | bit(KPF_SWAPBACKED);
-    return (flags & (kWanted | bit(KPF_KSM) | bit(KPF_UNEVICTABLE))) == kWanted &&
+    return (flags & (kWanted | bit(KPF_UNEVICTABLE))) == kWanted &&
            (flags & (bit(KPF_SWAPCACHE) | kExclusive)) != bit(KPF_SWAPCACHE);
   }
 

@@ -45,3 +45,6 @@ target_link_libraries(burst PRIVATE program_kit)
 
 add_executable(page_out page_out.cc)
 target_link_libraries(page_out PRIVATE program_kit)
+
+add_executable(join_rules join_rules.cc)
+target_link_libraries(join_rules PRIVATE program_kit spillway_policy)
