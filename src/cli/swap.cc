@@ -18,15 +18,19 @@ Result<int> exit_status_of(const Status& status) {
 
 void add_swap_off(Command swap) {
   const auto force = std::make_shared<bool>();
+  const auto force_if_unused = std::make_shared<bool>();
   const auto only_of = std::make_shared<Path>();
   Command off =
       swap.subcommand("off", "Bring every page home, if all fit their limits, and stop the server");
   off.flag("--force", *force, "Give up the pages that are out of reach; their programs get SIGBUS");
+  off.flag("--force-if-unused", *force_if_unused,
+           "The same, but only if no process has a page in swap. The end of a shutdown runs this");
   off.path("--only-of", *only_of,
            "Do nothing unless the swap is that of the agent with this socket");
-  off.on_run([force, only_of]() -> Result<int> {
-    const Status status =
-        swap::turn_off(*force ? swap::Stranded::kLose : swap::Stranded::kKeep, *only_of);
+  off.on_run([force, force_if_unused, only_of]() -> Result<int> {
+    using enum swap::Stranded;
+    const swap::Stranded unforced = *force_if_unused ? kLoseIfUnused : kKeep;
+    const Status status = swap::turn_off(*force ? kLose : unforced, *only_of);
     if (!status) {
       return status.error().within("the swap stays on");
     }

@@ -129,7 +129,7 @@ Status turn_off_swap_of(const Path& directory, const std::vector<pid_t>& daemons
       (void)send_signal(*process, SIGCONT);  // A paused one may hold pages.
     }
   }
-  return swap::turn_off(swap::Stranded::kLose);
+  return swap::turn_off(swap::Stranded::kLoseOfContainers);
 }
 
 }  // namespace

@@ -14,7 +14,12 @@ using block::KernelDevice;
 Result<Devices> open_devices(const Settings& settings) {
   Devices devices;
   for (uint32_t area = 0; area < settings.areas; ++area) {
-    if (!list_folder(folder::device_of(area)).value_or({}).empty()) {
+    // An area that was overlooked would stay on while its pages were freed.
+    const Result<std::vector<Path>> files = list_folder(folder::device_of(area));
+    if (!files && files.error().code != ENOENT) {
+      return files.error();
+    }
+    if (files && !files->empty()) {
       TRY_ASSIGN(devices.emplace_back(), KernelDevice::open(folder::device_of(area), Fd()));
     }
   }

@@ -6,12 +6,14 @@
 
 #include "base/text.h"
 #include "limits/fit.h"
+#include "limits/label.h"
 #include "os/memory_gauge.h"
 #include "os/pid_file.h"
 #include "swap/folder.h"
 #include "swap/kernel_swap.h"
 #include "swap/renewal.h"
 #include "swap/server_control.h"
+#include "swap/swap_users.h"
 
 namespace spillway::swap {
 namespace {
@@ -32,7 +34,8 @@ Status check_pages_fit_the_host(const std::vector<Path>& nodes, Stranded strande
   const uint64_t out =
       minus_or_zero(areas.used, number_after(figures, "SwapCached:").value_or(0) * kKiB);
   // Pages that are given up take no room, and nobody here knows how many those will be.
-  const bool all_come = stranded == Stranded::kKeep || !folder::has(folder::kUnreadable);
+  const bool all_come =
+      stranded == Stranded::kKeep || (folder::has_server() && !folder::has(folder::kUnreadable));
   const uint64_t spare = std::min({host.total / kSpareMemoryDivisor, kMostSpareMemory, out});
   const uint64_t needed = (all_come ? out : 0) + spare;
   if (needed <= host.available + areas.free_elsewhere) {
@@ -60,8 +63,17 @@ Status await_pages_within_reach() {
   return {};
 }
 
-Status give_up_all_pages(const Devices& devices, const Error& reason) {
-  spdlog::error("giving up the pages that are paged out: {}", reason.message);
+Status check_may_give_up(Stranded stranded) {
+  if (stranded == Stranded::kLose) {
+    return {};
+  }
+  TRY_ASSIGN(const Settings settings, folder::read_settings());
+  return check_no_process_needs_swap(stranded == Stranded::kLoseOfContainers
+                                         ? limits::find_labelled(settings.agent_socket)
+                                         : std::vector<Path>());
+}
+
+Status fail_all_requests(const Devices& devices) {
   TRY(stop_server());
   for (const auto& device : devices) {
     TRY(device->fail_requests());
@@ -69,7 +81,8 @@ Status give_up_all_pages(const Devices& devices, const Error& reason) {
   return {};
 }
 
-// Gives pages up only if it may, and as few as will do.
+// It is the server that gives a page up, when none of that page's holders answers. All go only if
+// the servers themselves say that they cannot start.
 Status empty_areas(const Devices& devices, Stranded stranded) {
   TRY_ASSIGN(const std::vector<Path> nodes, nodes_that_are_on(devices));
   TRY_ASSIGN(SwapOff swap_off, SwapOff::begin(nodes));
@@ -77,18 +90,31 @@ Status empty_areas(const Devices& devices, Stranded stranded) {
     (void)ensure_server(devices);  // Nobody else can, while we hold the folder's lock.
     return check_pages_fit_the_host(nodes, stranded);
   };
-  Status home = swap_off.wait(kSwapOffPatience, meanwhile);
-  const auto must_give_up = [&] {
-    return !home && home.error().code == ETIMEDOUT && stranded == Stranded::kLose;
+  // A device that has no server holds its requests back, and does not count them.
+  const auto is_awaited = [&] {
+    return folder::has(folder::kFailure) || std::ranges::any_of(nodes, has_requests_under_way);
   };
-  if (must_give_up()) {
+  const auto wait = [&] { return swap_off.wait(kSwapOffPatience, is_awaited, meanwhile); };
+  Status home = wait();
+  const auto stands_still = [&] { return !home && home.error().code == ETIMEDOUT; };
+  if (stands_still() && stranded != Stranded::kKeep) {
+    if (const Status may = check_may_give_up(stranded); !may) {
+      return failure(
+          "{}, and {}; bring its donors back, or give up the pages that are out of reach with "
+          "`spillway swap off --force`",
+          home.error().message, may.error().message);
+    }
     spdlog::error("giving up the pages that are out of reach: {}", home.error().message);
     TRY_ASSIGN(const Fd force, claim_pid_file(folder::kForcePid));
-    home = swap_off.wait(kSwapOffPatience, meanwhile);
-  }
-  if (must_give_up()) {  // The server neither answers a read nor fails it.
-    TRY(give_up_all_pages(devices, home.error()));
-    home = swap_off.wait(kSwapOffPatience, meanwhile);
+    home = wait();
+    if (const Result<std::string> reason = read_file(folder::kFailure); stands_still() && reason) {
+      spdlog::error("giving up all pages that are out, since no server can start: {}", *reason);
+      TRY(fail_all_requests(devices));
+      home = wait();
+    } else if (stands_still()) {
+      return failure("{}, though the holders are within reach; see `spillway doctor` on each",
+                     home.error().message);
+    }
   }
   if (!home && home.error().code == ENOMEM) {
     TRY(limits::check_pages_fit_their_cgroups());
@@ -120,8 +146,12 @@ Status bring_pages_home(const Devices& devices, Stranded stranded) {
   if (nodes.empty() && !is_renewing()) {
     return {};
   }
-  if (const Status served = ensure_server(devices); !served) {
-    TRY(stranded == Stranded::kKeep ? served : give_up_all_pages(devices, served.error()));
+  // A failure here proves nothing. A loop device that has died for good fails its reads itself.
+  if (const Status served = ensure_server(devices); !served && stranded == Stranded::kKeep) {
+    return served;
+  }
+  if (folder::has(folder::kClosed)) {
+    TRY(fail_all_requests(devices));  // A command that had given them all up was killed.
   }
   if (!end_renewal()) {
     // It waits for the same pages as we are about to, and then turns its areas on again.

@@ -5,10 +5,13 @@
 // Bringing the areas' pages home. The caller holds folder::lock().
 namespace spillway::swap {
 
-// What to do about pages that cannot be brought home.
+// What to do about pages that are out of reach. If they may not be given up, the swap stays on.
+// A program that touches one that was gets SIGBUS. See journal/bug-2004-forced-swap-off.md.
 enum class Stranded : uint8_t {
-  kKeep,  // Fail, and leave the swap on.
-  kLose,  // A program that touches one gets SIGBUS.
+  kKeep,
+  kLoseIfUnused,      // Only if no living process has a page in swap.
+  kLoseOfContainers,  // Only if none has outside the containers that opted in.
+  kLose,
 };
 
 // Fails, with the remedy, if the pages would not fit the host or their cgroups. It changes nothing.

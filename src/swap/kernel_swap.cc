@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/size.h"
+#include "base/text.h"
 #include "os/pidfd.h"
 
 namespace spillway::swap {
@@ -18,6 +19,8 @@ constexpr int kSwapFlagDiscardPages = 0x40000;
 constexpr int kHighestPriority = SWAP_FLAG_PRIO_MASK;
 constexpr Duration kSwapOffPollInterval = 5ms;
 constexpr Duration kProgressCheckInterval = 100ms;
+// The kernel walks the tables of every process that shares a page, and reads it only for the first.
+constexpr int kPatienceWithTheKernel = 12;  // Times that with the devices.
 constexpr Duration kSwapOnCheckInterval = 1s;
 
 // Gives zero or an errno. The kernel says EINVAL while an earlier call for the area, perhaps a
@@ -41,9 +44,11 @@ struct ListedArea {
   uint64_t size_kib = 0;
   uint64_t used_kib = 0;
 
-  // Seen from another mount namespace than that of swapon, the path lacks its folder.
+  // Seen from another mount namespace than that of swapon, the path lacks its folder. The file by
+  // which it was turned on may have been deleted since.
   bool is(const Path& node) const {
-    return type == "partition" && name.filename() == node.filename();
+    return type == "partition" && (name.filename() == node.filename() ||
+                                   name.filename() == (node.filename() += "\\040(deleted)"));
   }
 };
 
@@ -58,6 +63,10 @@ Result<std::vector<ListedArea>> list_areas() {
     }
   }
   return areas;
+}
+
+std::string counts_of(const Path& node, const char* file) {
+  return read_file(Path("/sys/class/block") / node.filename() / file).value_or("");
 }
 
 // Gives the pidfd of a child that exits with what `call` returns.
@@ -110,6 +119,10 @@ Occupancy occupancy_of(const std::vector<Path>& nodes) {
   return sum;
 }
 
+bool has_requests_under_way(const Path& node) {
+  return counts_of(node, "inflight").find_first_of("123456789") != std::string::npos;
+}
+
 // Up to Linux 6.12 the call turns the area on, and then waits for any swapoff of another, which may
 // be waiting for a silent donor.
 Status swap_on(const Path& node, Contents contents) {
@@ -152,9 +165,23 @@ uint64_t SwapOff::bytes_left() const {
   return left;
 }
 
-Status SwapOff::wait(Duration patience, const std::function<Status()>& meanwhile) {
+uint64_t SwapOff::reads_ended() const {
+  uint64_t reads = 0;
+  for (const Child& child : children_) {
+    reads += number_after(counts_of(child.node, "stat"), "").value_or(0);
+  }
+  return reads;
+}
+
+// A slot that processes share is in use until the kernel has been through the last of them. So the
+// areas can be as full as ever while all their pages are read.
+Status SwapOff::wait(Duration patience, const std::function<bool()>& are_devices_awaited,
+                     const std::function<Status()>& meanwhile) {
   uint64_t least_left = UINT64_MAX;
-  Duration waited{};  // Counted in steps, so that neither a pause nor `meanwhile` uses it up.
+  uint64_t reads = 0;
+  // Counted in steps, so that neither a pause nor `meanwhile` uses them up.
+  Duration waited{};
+  Duration waited_for_devices{};
   while (!children_.empty()) {
     if (const std::optional<int> problem = outcome_of(children_.back().process)) {
       const Path node = children_.back().node;
@@ -164,15 +191,22 @@ Status SwapOff::wait(Duration patience, const std::function<Status()>& meanwhile
       }
       continue;
     }
-    if (const uint64_t left = bytes_left(); left < least_left) {
-      least_left = left;
-      waited = {};
-    } else if (waited > patience) {
+    const uint64_t left = bytes_left();
+    if (const uint64_t before = std::exchange(reads, reads_ended());
+        reads != before || left < least_left) {
+      least_left = std::min(least_left, left);
+      waited = waited_for_devices = {};
+    } else if (waited_for_devices > patience) {
       return Error{ETIMEDOUT, fmt::format("{} is still paged out, and none has come back for {} s",
                                           format_size(left), patience / 1s)};
+    } else if (waited > kPatienceWithTheKernel * patience) {
+      return Error{EBUSY, fmt::format("{} is still paged out, and the kernel has not asked for it "
+                                      "for {} s; look for a process that hangs",
+                                      format_size(left), waited / 1s)};
     }
     if (!await_exit(children_.back().process, kProgressCheckInterval)) {
       waited += kProgressCheckInterval;
+      waited_for_devices = are_devices_awaited() ? waited_for_devices + kProgressCheckInterval : 0s;
       TRY(meanwhile());
     }
   }

@@ -7,7 +7,7 @@
 #include "base/clock.h"
 #include "os/file.h"
 
-// The kernel's side of a swap area. A server must call only the first three: the others wait for
+// The kernel's side of a swap area. A server must call only the first four: the others wait for
 // it.
 namespace spillway::swap {
 
@@ -22,6 +22,9 @@ struct Occupancy {
   uint64_t free_elsewhere = 0;  // In all others.
 };
 Occupancy occupancy_of(const std::vector<Path>& nodes);
+
+// Whether the device has been given a request, and has not ended it.
+bool has_requests_under_way(const Path& node);
 
 // Whether the kernel begins by discarding all of an area.
 enum class Contents : uint8_t { kIgnore, kDiscard };
@@ -38,9 +41,12 @@ class SwapOff {
   SwapOff(SwapOff&&) = default;
   ~SwapOff();
 
-  // Waits until all are off. Fails if one is refused, or if no page comes back for `patience`.
-  // It calls `meanwhile` several times a second, and fails if that does.
-  Status wait(Duration patience, const std::function<Status()>& meanwhile);
+  // Waits until all are off, or one is refused. It fails with ETIMEDOUT if no read has ended while
+  // the devices were awaited for `patience`, and with EBUSY if the kernel gets no further for much
+  // longer, though it needs nothing of them. It calls `meanwhile` several times a second, and fails
+  // if that does.
+  Status wait(Duration patience, const std::function<bool()>& are_devices_awaited,
+              const std::function<Status()>& meanwhile);
 
  private:
   struct Child {
@@ -50,6 +56,7 @@ class SwapOff {
 
   SwapOff() = default;
   uint64_t bytes_left() const;
+  uint64_t reads_ended() const;
 
   std::vector<Child> children_;
 };

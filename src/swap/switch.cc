@@ -121,7 +121,7 @@ Status recover_locked(const Path& asking = {}) {
   }
   spdlog::warn("clearing the swap that {} has left", settings.host);
   devices.clear();
-  return turn_off_locked(Stranded::kLose);
+  return turn_off_locked(Stranded::kLoseIfUnused);
 }
 
 Result<bool> is_unused(const Settings& settings) {

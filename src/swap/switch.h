@@ -26,7 +26,8 @@ bool has_reads_under_way();
 bool is_being_turned_off();
 
 // If the server and its standby have both died: starts another where the transport allows it, and
-// turns the swap off if it does not, or if the host was a modelled one and is gone.
+// turns the swap off if it does not, or if the host was a modelled one and is gone. That gives
+// up no page that a living process has.
 // Finishes a turn_off() that was killed after its last page had come. Otherwise turns on the
 // areas that are off.
 Status recover();

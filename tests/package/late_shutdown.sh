@@ -92,6 +92,35 @@ END
   shut_down
 }
 
+# A service that is not paged maps a file that a job has left. It saves that as it stops, while the donors are
+# silent for longer than a forced `swap off` would wait.
+with_a_service_that_maps_a_left_file() {
+  start_host
+  judge_the_shutdown
+  start_job true
+  systemctl stop job
+  cat >/root/keeper.py <<'END'
+import mmap, os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+left = mmap.mmap(os.open("/dev/shm/file", os.O_RDWR), 0)
+open("/run/mapped", "w")
+signal.sigwait([signal.SIGTERM])
+assert left[:] == open("/var/tmp/copy", "rb").read()
+open("/run/saved", "w")
+END
+  systemd-run --quiet --unit keeper --property TimeoutStopSec=5min --property After=net.service \
+    --property 'ExecStopPost=sh -c "test -e /run/saved || sh /root/conclude 1"' python3 /root/keeper.py
+  eventually test -e /run/mapped
+  rm /run/saved
+  local donors
+  donors=$(cat "$others"/host*/agent.pid | xargs)
+  systemd-run --quiet --slice -.slice --property DefaultDependencies=no \
+    sh -c "while systemctl is-active --quiet spillway-swap; do sleep 1; done; sleep 30; kill -CONT $donors"
+  # shellcheck disable=SC2086
+  kill -STOP $donors
+  shut_down
+}
+
 # The kubelet's slice and runc's scopes have no default dependencies, so systemd does not stop them.
 with_a_pod() {
   start_host

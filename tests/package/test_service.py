@@ -43,6 +43,11 @@ def test_a_shutdown_takes_no_page_from_a_job_that_still_runs():
     check_scene("late_shutdown.sh", "with_a_job_that_outlasts_the_services")
 
 
+def test_a_shutdown_takes_no_page_from_a_service_that_maps_a_left_file():
+    """Bug 1231."""
+    check_scene("late_shutdown.sh", "with_a_service_that_maps_a_left_file")
+
+
 @pytest.mark.parametrize("scene", ["service_returns_after_all_of_it_is_killed",
                                    "agent_returns_while_donors_are_silent"])
 def test_systemd_replaces_an_agent_that_is_killed_while_a_job_pages_hard(scene):

@@ -1,0 +1,77 @@
+# shellcheck shell=dash disable=SC2016,SC2154
+# When turning swap off may give pages up. test_giving_up.py runs these after server_faults.sh.
+
+# Bug 2004. Each page takes a round trip of its own, and no slot is freed until the last has come.
+a_forked_jobs_pages_come_home() {
+  start_checker family hold fork 21 paged
+  sysctl vm.page-cluster=0
+  say "turning it off"
+  spillway swap off --force 2>/tmp/log || fail "it says $(cat /tmp/log)"
+  say "it is off"
+  ! grep "giving up" /tmp/log || fail "it took reads that were ending for a standstill"
+  finish_checker family 0
+}
+
+leave_a_file_in_swap() {
+  paged sh -c 'dd if=/dev/urandom bs=1M count=24 iflag=fullblock | tee /dev/shm/left | md5sum >/tmp/sum'
+}
+
+# kill_hosts HOST...
+kill_hosts() {
+  for host; do
+    agent=$(agent_of "$host")
+    kill -KILL "$agent"
+    await "! kill -0 $agent"
+  done
+}
+
+# start_hosts HOST...
+start_hosts() {
+  for host; do
+    setsid spillway agent --config "$CLUSTER/$host/agent.toml" >>"$CLUSTER/$host/agent.log" 2>&1 &
+    await "SPILLWAY_AGENT=$CLUSTER/$host/agent.sock spillway status >/dev/null"
+  done
+}
+
+# spares_the_reader ARGUMENT...
+spares_the_reader() {
+  say "$*"
+  ! spillway "$@" 2>/tmp/log || fail "it has turned the swap off"
+  grep "process $reader (sleep) has pages in swap" /tmp/log || fail "it says $(cat /tmp/log)"
+}
+
+# Bugs 991 and 1231. The reader never opted in, and has only opened the file.
+only_force_takes_a_bystanders_pages() {
+  leave_a_file_in_swap
+  sleep 1000 </dev/shm/left &
+  reader=$!
+  kill_hosts host1 host2 host3
+  spares_the_reader swap off --force-if-unused
+  spares_the_reader cluster down --dir "$CLUSTER"
+  kill_hosts host0
+  kill_server_and_standby
+  await "! kill -0 $server && ! kill -0 $standby"
+  spares_the_reader swap recover
+  start_hosts host1 host2 host3
+  md5sum </dev/shm/left | cmp - /tmp/sum || fail "the file is not as it was"
+}
+
+# Bug 1080.
+pages_that_nobody_has_are_given_up() {
+  leave_a_file_in_swap
+  kill_hosts host1 host2 host3
+  expect_areas_removed_by spillway swap off --force-if-unused
+}
+
+# Bug 2004. No signal wakes a frozen server, and its pages are all on healthy donors.
+force_spares_the_pages_of_a_frozen_server() {
+  start_checker holder hold anonymous 24 paged
+  await_successor none
+  mkdir "$top/frozen"
+  echo "$server" >"$top/frozen/cgroup.procs"
+  echo 1 >"$top/frozen/cgroup.freeze"
+  await "grep -q 'frozen 1' $top/frozen/cgroup.events"
+  ! spillway swap off --force || fail "it has turned the swap off"
+  echo 0 >"$top/frozen/cgroup.freeze"
+  finish_checker holder 0
+}

@@ -1,0 +1,25 @@
+"""No page is given up because time has passed, or unasked while a process has it. See giving_up.sh."""
+
+import pytest
+
+from swap.guests import HERE, run_checks
+
+pytestmark = pytest.mark.guest
+
+
+def check(scenes, delay_us=0, settings=""):
+    cluster = ["--delay-us", delay_us, "--set", f'engine = "swap"\ndisk_limit = 0\n{settings}']
+    return run_checks("server_faults.sh", (HERE / "giving_up.sh").read_text() + scenes, "6.12", ["ublk"],
+                      cluster=cluster, processors=2)
+
+
+def test_slow_reads_of_shared_pages_are_no_standstill():
+    assert check("a_forked_jobs_pages_come_home", delay_us=8000, settings="swap_areas = 1") == 0
+
+
+def test_only_force_takes_a_bystanders_pages():
+    assert check("only_force_takes_a_bystanders_pages") == 0
+
+
+def test_force_needs_the_servers_word_that_pages_are_out_of_reach():
+    assert check("force_spares_the_pages_of_a_frozen_server; pages_that_nobody_has_are_given_up") == 0
