@@ -18,4 +18,6 @@ A slow shutdown is the lesser harm.
 
 **Cost.** If `swap off` is refused, the network stays up until the slowest of those units has stopped.
 
-**Tests.** `tests/package/test_shutdown.py`. What is left has two expected failures in `test_late_shutdown.py`.
+**Since then,** that unit is back, and forces only on [proof that no process has a page in swap](bug-1231-shutdown-took-a-pods-pages.md).
+
+**Tests.** Those of shutdowns in `tests/package/test_service.py`.

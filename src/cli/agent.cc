@@ -45,6 +45,11 @@ Result<int> run_agent(const AgentOptions& options) {
     TRY(load_config(options.config_file));
     return 0;
   }
+  // Until it is watched for, it would end the agent in a way that systemd takes for a clean one.
+  sigset_t reloads;
+  sigemptyset(&reloads);
+  sigaddset(&reloads, SIGHUP);
+  ::pthread_sigmask(SIG_BLOCK, &reloads, nullptr);
   std::optional<Watcher> watcher;
   if (!options.watcher_folder.empty()) {
     TRY_ASSIGN(watcher, Watcher::start(options.watcher_folder));
@@ -60,25 +65,26 @@ Result<int> run_agent(const AgentOptions& options) {
   config.donor.max_strangers =
       std::min<size_t>(config.donor.max_strangers, ::sysconf(_SC_OPEN_MAX) / 4);
   TRY_ASSIGN(const auto loop, EventLoop::create());
-  int received = 0;
+  bool must_reload = false;
+  bool must_stop = false;
   Agent::Stop stop = Agent::Stop::kForGood;
   TRY_ASSIGN(const auto signals,
              SignalWatch::start(*loop, {SIGINT, SIGTERM, SIGHUP, SIGUSR2}, [&](int signal) {
-               received = signal;
+               (signal == SIGHUP ? must_reload : must_stop) = true;
                stop = signal == SIGUSR2 ? Agent::Stop::kForRestart : stop;
              }));
   TRY_ASSIGN(const auto agent, Agent::start(*loop, std::move(config)));
-  while (received == 0 && agent->is_starting()) {
-    loop->turn(Duration::max());
-  }
-  watcher ? watcher->notify_ready() : notify_ready();
-  while (received == 0) {
-    loop->turn(Duration::max());
-    if (received == SIGHUP) {
-      (void)agent->reload();
-      received = 0;
+  const auto serve_while = [&](const auto& condition) {
+    while (!must_stop && condition()) {
+      loop->turn(Duration::max());
+      if (std::exchange(must_reload, false)) {
+        (void)agent->reload();
+      }
     }
-  }
+  };
+  serve_while([&] { return agent->is_starting(); });
+  watcher ? watcher->notify_ready() : notify_ready();
+  serve_while([] { return true; });
   agent->prepare_to_stop(stop);
   while (!agent->may_stop()) {
     loop->turn(Duration::max());

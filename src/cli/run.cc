@@ -1,13 +1,17 @@
+#include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <thread>
 
 #include "base/removed_pager.h"
+#include "base/text.h"
 #include "cli/commands.h"
 #include "cli/paging.h"
 #include "container/cgroups/cgroup_files.h"
 #include "container/cgroups/hierarchy.h"
+#include "container/procfs.h"
 #include "engine/running.h"
 #include "os/log.h"
 #include "os/spawn.h"
@@ -35,8 +39,33 @@ int end_like(int wait_status) {
   return 128 + signal;
 }
 
+// systemd moves this very process. A command line that it was given to run, it might rewrite.
+Status move_to_own_scope() {
+  constexpr Duration kScopePatience = 90s;
+  const std::string scope = fmt::format("spillway-run-{}.scope", unique_name_of(::getpid()));
+  const std::string call = fmt::format(
+      "/usr/bin/busctl call org.freedesktop.systemd1 /org/freedesktop/systemd1 "
+      "org.freedesktop.systemd1.Manager StartTransientUnit ssa(sv)a(sa(sv)) {} fail 4 PIDs au 1 {} "
+      "Slice s spillway.slice Delegate b true CollectMode s inactive-or-failed 0",
+      scope, ::getpid());
+  const std::vector<std::string_view> words = split(call, ' ');
+  TRY_ASSIGN(const Fd nowhere, open_file("/dev/null", O_WRONLY));
+  TRY_ASSIGN(const pid_t caller, spawn_independent({words.begin(), words.end()}, nowhere));
+  int status = 0;  // It stays so if our caller ignores SIGCHLD.
+  ::waitpid(caller, &status, 0);
+  for (const Instant deadline = monotonic_now() + kScopePatience;
+       Cgroup::path_of(::getpid()).value_or(Path()).filename() != scope;
+       std::this_thread::sleep_for(2ms)) {
+    if (status != 0 || monotonic_now() > deadline) {
+      return failure("this session may not swap, and systemd has not started {} for the job",
+                     scope);
+    }
+  }
+  return {};
+}
+
 // A packaged host closes its login sessions to swap. So from one that has no limit to escape, this
-// command starts anew in a scope of its own. Returns if that is not called for.
+// command moves to a scope of its own.
 Status leave_closed_session() {
   const Path own = Cgroup::path_of(::getpid()).value_or(Path());
   const Path sessions = root_of_cgroups("memory") / "user.slice";
@@ -49,20 +78,7 @@ Status leave_closed_session() {
       return {};
     }
   }
-  TRY_ASSIGN(const std::string line, read_file("/proc/self/cmdline"));
-  std::vector<std::string> words = {"systemd-run",
-                                    "--scope",
-                                    "--quiet",
-                                    "--collect",
-                                    "--slice=spillway.slice",
-                                    "--property=Delegate=yes",
-                                    "--",
-                                    std::filesystem::read_symlink("/proc/self/exe")};
-  for (size_t at = line.find('\0') + 1; at < line.size(); at += words.back().size() + 1) {
-    words.emplace_back(line.c_str() + at);
-  }
-  ::execvp("systemd-run", to_argv(words).data());
-  return errno_failure("run systemd-run");
+  return move_to_own_scope();
 }
 
 Result<int> run_job(RunOptions options) {

@@ -7,7 +7,9 @@
 
 #include "control/client.h"
 #include "engine/ending.h"
+#include "engine/left_files.h"
 #include "engine/swap_in.h"
+#include "limits/fit.h"
 #include "limits/meter.h"
 #include "limits/opt_in.h"
 
@@ -38,32 +40,58 @@ sigset_t block_stop_signals() {
 }
 
 // One round misses what the program forks or moves meanwhile, and can then seem to find nothing.
-void swap_all_in(const Cgroup& cgroup) {
+Status swap_all_in(const Cgroup& cgroup) {
   constexpr int kMostRounds = 32;
   constexpr int kEmptyRoundsNeeded = 3;
-  for (int round = 0, empty = 0; round < kMostRounds && empty < kEmptyRoundsNeeded; ++round) {
+  int empty = 0;
+  for (int round = 0; round < kMostRounds && empty < kEmptyRoundsNeeded; ++round) {
     empty = std::ranges::count_if(cgroup.processes(), swap_in) == 0 ? empty + 1 : 0;
   }
+  return empty != 0 ? Status() : failure("its processes go on having pages there");
+}
+
+// The kernel's figures can be stale.
+uint64_t settled_bytes_in_swap(const limits::Meter& meter, uint64_t tolerated) {
+  const Instant deadline = monotonic_now() + 3s;
+  while (meter.usage().swapped > tolerated && monotonic_now() < deadline) {
+    std::this_thread::sleep_for(100ms);
+  }
+  return meter.usage().swapped;
 }
 
 // A resident size must go first, so the agent lets go before the pages come back.
-Status bring_home(const Cgroup& cgroup, const Path& agent, const AttachRequest& request) {
+Status let_go(const Cgroup& cgroup, const Path& agent, const AttachRequest& request) {
   TRY_ASSIGN(const limits::Meter meter, limits::Meter::open(cgroup));
+  TRY(limits::check_pages_fit_limits_around(cgroup.path()));
   TRY(ask_restarting_agent<Detached>(agent, DetachRequest{request.cgroup, request.cgroup_id}));
-  swap_all_in(cgroup);
-  const uint64_t left = meter.usage().swapped;
-  if (left <= 2 * limits::kKernelCountBatch * ::get_nprocs()) {
-    return {};
+  Status home = swap_all_in(cgroup);
+  // Slots that have been freed can stay charged, up to this much.
+  const uint64_t uncertainty = 2 * limits::kKernelCountBatch * ::get_nprocs();
+  if (const uint64_t left = settled_bytes_in_swap(meter, uncertainty); left > uncertainty) {
+    TRY(ask_restarting_agent<Attached>(agent, request));
+    return failure("{} is still in swap, probably in files of a tmpfs that no process has mapped",
+                   format_size(left));
   }
-  TRY(ask_restarting_agent<Attached>(agent, request));
-  return failure("{} is still in swap, probably in files of a tmpfs that no process has mapped",
-                 format_size(left));
+  const uint64_t doubtful = std::min(meter.charges().swap, uncertainty);
+  if (home && doubtful != 0) {
+    home = swap_in_tmpfs_files(cgroup.processes(), doubtful);
+  }
+  if (home || meter.charges().swap == 0) {
+    spdlog::info("every page is resident again; letting go");
+  } else {
+    spdlog::warn(
+        "letting go, but up to {} of it may need the donors until `spillway swap off`, "
+        "since it is charged for that much swap, and {}",
+        format_size(doubtful), home.error().message);
+  }
+  return {};
 }
 
-// Returns when the container has ended, or has been let go.
-void serve(const Cgroup& cgroup, const std::function<Status()>& let_go,
+// Returns when the container has ended, or has been let go. A refusal stands until the next signal.
+void serve(const Cgroup& cgroup, const std::function<Status()>& try_to_let_go,
            const sigset_t& stop_signals) {
   const timespec interval{.tv_nsec = Duration(250ms).count()};
+  bool awaits_agent = false;
   for (bool inhabited = false; true;) {
     const bool empty = cgroup.is_empty();
     if (empty && (inhabited || cgroup.removed())) {
@@ -71,13 +99,17 @@ void serve(const Cgroup& cgroup, const std::function<Status()>& let_go,
       return;
     }
     inhabited |= !empty;
-    if (::sigtimedwait(&stop_signals, nullptr, &interval) > 0) {
-      const Status outcome = let_go();
-      if (outcome) {
-        spdlog::info("every page is resident again; letting go");
-        return;
-      }
-      spdlog::error("cannot let go of the container: {}", outcome.error().message);
+    if (::sigtimedwait(&stop_signals, nullptr, &interval) <= 0 && !awaits_agent) {
+      continue;
+    }
+    const Status outcome = try_to_let_go();
+    if (outcome) {
+      return;
+    }
+    const Error& error = outcome.error();
+    const bool is_away = error.code == kAgentAway || error.code == kAgentSilent;
+    if (!std::exchange(awaits_agent, is_away) || !is_away) {
+      spdlog::error("cannot let go of the container{}: {}", is_away ? " yet" : "", error.message);
     }
   }
 }
@@ -118,7 +150,7 @@ Status attach(const AttachOptions& options, const std::function<void()>& attache
   spdlog::info("attached to {}", options.cgroup.string());
   attached();
   serve(
-      cgroup, [&] { return bring_home(cgroup, agent, request); }, stop_signals);
+      cgroup, [&] { return let_go(cgroup, agent, request); }, stop_signals);
 
   drop_dead_swap_cache(cgroup);
   // It may have been removed, or be too full. But no later agent is to take it up.

@@ -51,6 +51,21 @@ Status check_pages_fit_present_limits(uint64_t returning_bytes) {
   return check_pages_fit(find_cgroups([](const Path&) { return true; }), returning_bytes);
 }
 
+Status check_pages_fit_limits_around(const Path& cgroup) {
+  TRY_ASSIGN(const Cgroup opened, Cgroup::open(cgroup));
+  TRY_ASSIGN(const Meter meter, Meter::open(opened));
+  const uint64_t returning_bytes = meter.usage().swapped;
+  std::error_code gone;
+  const Path own = std::filesystem::canonical(cgroup, gone);
+  const auto has_a_say = [&](const Path& other) {
+    const Path full = std::filesystem::canonical(other, gone);
+    const auto [rest_of_own, rest_of_other] = std::ranges::mismatch(own, full);
+    return (rest_of_own == own.end()) != (rest_of_other == full.end());
+  };
+  return returning_bytes == 0 ? Status()
+                              : check_pages_fit(find_cgroups(has_a_say), returning_bytes);
+}
+
 bool is_any_allowance_in_use() {
   const auto uses_one = [](const Path& cgroup) {
     const uint64_t allowance = read_limit(cgroup / kSwapMax);

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/result.h"
+#include "os/file.h"
 
 // Whether the pages that are in swap could come home. For those that do not fit their cgroup's
 // limit, swapoff kills the cgroup's processes, or fails with ENOMEM. The error names each such
@@ -14,6 +15,9 @@ Status check_pages_fit_their_cgroups();
 
 // If no more than `returning_bytes` do, and nothing is lifted.
 Status check_pages_fit_present_limits(uint64_t returning_bytes);
+
+// If those of this cgroup do, and no others: whether they fit the limits above and beneath its own.
+Status check_pages_fit_limits_around(const Path& cgroup);
 
 // Whether some cgroup with processes relies on a swap allowance, though it may have no page out.
 bool is_any_allowance_in_use();

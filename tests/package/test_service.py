@@ -89,5 +89,10 @@ def test_run_in_a_unit_that_may_not_call_bpf(scene):
     check_scene("filtered_caller.sh", f"start_host; {scene} '@system-service @mount'")
 
 
+def test_a_job_that_leaves_a_closed_session_keeps_its_arguments():
+    """Bug 2009."""
+    check_scene("closed_session.sh", "arguments_arrive_unchanged")
+
+
 def test_a_jobs_output_is_in_its_units_log():
     check_scene("jobs_log.sh", "output_is_in_the_units_log")

@@ -31,7 +31,7 @@ def fixed(number, kernel, check, settings=""):
     bug(365, "6.1", "finishes_a_call_when_swap_is_full", 'swap_size = "64M"\nswap_areas = 1'),
     bug(838, "6.12", "waiting_job_keeps_to_its_limit", 'swap_size = "64M"'),
     bug(1470, "6.12", "is_killed_past_its_allowance_beside_a_paused_agent"),
-    bug(367, "6.12", "attach_leaves_no_file_in_swap"),
+    fixed(367, "6.12", "attach_leaves_no_file_in_swap"),
     bug(370, "6.12", "holds_the_limit_through_one_large_fallocate"),
     bug(839, "6.12", "large_fallocates_keep_the_limit"),
     bug(1064, "6.12", "no_container_takes_all_of_the_swap", 'swap_size = "64M"'),

@@ -2,9 +2,9 @@
 
 #include <poll.h>
 #include <spdlog/spdlog.h>
-#include <sys/eventfd.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <functional>
@@ -43,7 +43,10 @@ bool is_meant_for_the_command(int signal) {
     fmt::print(stderr, "spillway: cannot confine {}: {}\n", command[0], prepared.error().message);
     ::_exit(126);
   }
-  if (eventfd_t count = 0; entered && ::eventfd_read(go.get(), &count) == 0) {
+  if (entered) {
+    if (char word = 0; TEMP_FAILURE_RETRY(::read(go.get(), &word, 1)) != 1) {
+      ::_exit(126);  // Our parent has died, or has dropped the job.
+    }
     ::sigprocmask(SIG_SETMASK, &mask, nullptr);
     ::execvp(argv[0], argv.data());
   }
@@ -66,7 +69,12 @@ Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cg
   sigset_t original;
   ::sigprocmask(SIG_BLOCK, &passed_on, &original);
   Fd signals(::signalfd(-1, &passed_on, SFD_CLOEXEC | SFD_NONBLOCK));
-  Fd go(::eventfd(0, EFD_CLOEXEC));
+  std::array<int, 2> ends{};
+  if (!signals || ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    return errno_failure("start {}", command[0]);
+  }
+  Fd go(ends[0]);
+  const Fd awaited_go(ends[1]);
   // If our caller ignores SIGCHLD, the kernel would throw the command's status away.
   const auto on_child = std::signal(SIGCHLD, SIG_DFL);
   const pid_t process = ::fork();
@@ -75,7 +83,8 @@ Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cg
   }
   if (process == 0) {
     std::signal(SIGCHLD, on_child);
-    become(command, entrance, go, original, [&] {
+    go.reset();
+    become(command, entrance, awaited_go, original, [&] {
       return shown_limit == 0 ? Status() : show_limit_to_self(cgroup.version(), shown_limit);
     });
   }
@@ -102,7 +111,7 @@ Job::Signal Job::next_signal() const {
 }
 
 Job::Outcome Job::wait(const Remains& remains) const {
-  ::eventfd_write(go_.get(), 1);
+  ::send(go_.get(), "!", 1, MSG_NOSIGNAL);
   std::array waits = {pollfd{handle_.get(), POLLIN}, pollfd{signals_.get(), POLLIN}};
   while (waits[0].revents == 0) {
     ::poll(waits.data(), waits.size(), -1);

@@ -27,7 +27,8 @@ class Job {
 
   // Blocks the signals that are to be passed on, so call it before starting any thread. A command
   // that cannot be run exits with 126 or 127, as in a shell. Unless `shown_limit` is zero, the
-  // command reads that as its cgroup's limit.
+  // command reads that as its cgroup's limit. Its process exits if ours does, or destroys the
+  // job, before wait().
   static Result<Job> start(const std::vector<std::string>& command, const Cgroup& cgroup,
                            uint64_t shown_limit);
 

@@ -1,0 +1,24 @@
+"""How the agent, `attach` and `run` begin and end. See ways_in.sh."""
+
+import shutil
+
+import pytest
+
+from swap.guests import HERE, run_checks
+
+pytestmark = pytest.mark.guest
+
+
+def check(*scenes):
+    commands = "".join((HERE / name).read_text() for name in ("jobs.sh", "ways_in.sh")) + "\n".join(scenes)
+    return run_checks("real_host.sh", commands, "6.12", ["ublk"], cluster=None, processors=2,
+                      programs=[shutil.which("flock")])
+
+
+def test_attach_lets_go_only_of_what_fits_and_leaves_no_page_behind():
+    assert check("start_lone_host", "attach_heeds_the_limit_of_the_slice", "attach_reads_small_files_in",
+                 "attach_lets_go_once_the_agent_is_back") == 0
+
+
+def test_the_agent_outlasts_mishaps():
+    assert check("start_host_amid_a_reload") == 0
