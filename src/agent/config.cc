@@ -11,7 +11,6 @@
 #include "base/text.h"
 #include "block/kernel_device.h"
 #include "container/cgroups/cgroup_files.h"
-#include "os/machine_identity.h"
 #include "os/service_manager.h"
 
 namespace spillway {
@@ -327,7 +326,6 @@ Result<AgentConfig> parse_config(const Path& file, std::string_view text) {
     // Modelled hosts lend from a disk that is no host's own.
     config.disk_floor_percent = config.swap.modelled ? 0 : config.disk_floor_percent;
     in.number("disk_floor_percent", config.disk_floor_percent, 0, 100);
-    config.never_cloned = !config.swap.modelled && is_physical_machine();
     in.flag("never_cloned", config.never_cloned);
     read_attach_scope(in, config.attach_scope);
     in.number("total_multiple", config.total_multiple, 0, kMaxTotalMultiple);

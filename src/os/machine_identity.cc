@@ -2,11 +2,6 @@
 
 #include <fmt/format.h>
 
-#ifdef __x86_64__
-#include <cpuid.h>
-#endif
-
-#include <array>
 #include <set>
 
 #include "os/file.h"
@@ -25,18 +20,6 @@ std::string hardware_identity(RandomAddresses random) {
     }
   }
   return fmt::format("{}", fmt::join(parts, ""));
-}
-
-bool is_physical_machine() {
-#ifdef __x86_64__
-  constexpr unsigned kHypervisorBit = 1U << 31;
-  std::array<unsigned, 4> features{};
-  auto& [eax, ebx, ecx, edx] = features;
-  return __get_cpuid(1, &eax, &ebx, &ecx, &edx) != 0 && (ecx & kHypervisorBit) == 0 &&
-         !read_file("/sys/class/dmi/id/product_uuid").value_or("").empty();
-#else
-  return false;
-#endif
 }
 
 }  // namespace spillway

@@ -11,8 +11,4 @@ namespace spillway {
 enum class RandomAddresses : uint8_t { kLeftOut, kIncluded };
 std::string hardware_identity(RandomAddresses random = RandomAddresses::kLeftOut);
 
-// Whether it has a firmware id, and its processor says that no hypervisor runs it. Only x86 can
-// say.
-bool is_physical_machine();
-
 }  // namespace spillway
