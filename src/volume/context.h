@@ -13,6 +13,7 @@
 #include "volume/racks.h"
 #include "volume/slab_ids.h"
 #include "volume/stats.h"
+#include "volume/unrecorded_slabs.h"
 #include "volume/volume_state.h"
 
 namespace spillway {
@@ -83,6 +84,7 @@ class Context {
   const VolumeCredential credential = state.constants().credential;
   const SigningKey key = volume_key_for(credential);
   SlabIds slab_ids{state.counters().last_slab_id};
+  UnrecordedSlabs unrecorded_slabs{env.state, state.counters().last_slab_id, options.name};
   Racks racks{options};
   DonorSpeed::Others speeds;
   VolumeStats totals;

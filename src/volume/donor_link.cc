@@ -331,7 +331,7 @@ Status DonorLink::on_welcome(Site donor, std::span<const SlabReport> slabs) {
     if (missing.erase(report.slab) > 0) {
       members_.at(report.slab)->answer = RecallAnswer::kNone;
       apply(report);
-    } else {
+    } else if (context_.unrecorded_slabs.may_release(report.slab)) {
       send_release(report.slab);
     }
   }

@@ -388,7 +388,7 @@ void Layout::free(Stripe& stripe) {
   for (Stripe** special : {&current_, &newest_}) {
     *special = *special == &stripe ? nullptr : *special;
   }
-  context_.state.remove_stripe(stripe.index());  // Before its slabs go.
+  context_.state.remove_stripe(stripe.record().description());  // Before its slabs go.
   unused_indexes_.push_back(stripe.index());
   stripes_[unused_indexes_.back()].reset();
 }

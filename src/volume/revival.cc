@@ -61,7 +61,8 @@ void Revival::step() {
   for (KeptSlab& kept : context_.env.disk.take_kept()) {
     if (const auto member = waiting.extract(decode<SlabId>(kept.label))) {
       member.mapped()->end_wait(std::move(kept.slab));
-    } else {
+    } else if (const auto id = decode<SlabId>(kept.label);
+               !id || context_.unrecorded_slabs.may_release(*id)) {
       kept.slab->erase();
     }
   }

@@ -64,6 +64,15 @@ std::string donor_file(const Address& address) {
   return fmt::format("{}{}", kDonorFilePrefix, address.to_string());
 }
 
+// A stripe's part in the witness's `donors_slabs`.
+uint64_t hash_of_donors_slabs(const StripeDescription& stripe) {
+  uint64_t sum = 0;
+  for (const StripeDescription::Slab& slab : stripe.members) {
+    sum += slab.donor ? scramble(static_cast<uint32_t>(slab.id)) : 0;
+  }
+  return sum;
+}
+
 // Whoever owns the volume may keep files of its own in the store.
 bool is_volumes_file(const std::string& name) {
   return name == kRootFile || name == kZonesFile || name.starts_with(kStripeFilePrefix) ||
@@ -84,7 +93,7 @@ Result<VolumeState> VolumeState::open(const Environment& env, const VolumeOption
     TRY(StateFile::write(*state.store_, kRootFile, bytes_of(constants), bytes_of(Changing())));
   }
   TRY(state.open_root());
-  TRY(is_new ? state.agree_with_witness(0) : state.read_remains(names));
+  TRY(is_new ? state.agree_with_witness({}) : state.read_remains(names));
   return state;
 }
 
@@ -98,6 +107,7 @@ Sealer VolumeState::new_sealer() const {
 void VolumeState::raise_epoch() {
   const uint64_t next = counters().epoch.value() + 1;
   witness_->epoch.raise_to(next);
+  witness_->epoch_of_donors_slabs.set(witness_->epoch.value());
   counters().epoch.set(next);
 }
 
@@ -107,21 +117,30 @@ bool VolumeState::Witness::has_seen_all(const Counters& filed) const {
          epoch.value() >= filed.epoch.value();
 }
 
-Status VolumeState::agree_with_witness(uint64_t sum_of_cells) {
+// A process raises the epoch before it calls any donor, and so before it changes its slabs there.
+bool VolumeState::Witness::vouches_for(const Sums& sums) const {
+  const bool knows_donors_slabs =
+      epoch_of_donors_slabs.is_sound() && epoch_of_donors_slabs.value() == epoch.value();
+  return cells.vouches_for(sums.cells) &&
+         (!knows_donors_slabs || donors_slabs.vouches_for(sums.donors_slabs));
+}
+
+Status VolumeState::agree_with_witness(const Sums& sums) {
   witness_memory_ = store_->witness();
   witness_ = reinterpret_cast<Witness*>(witness_memory_.bytes.data());
   Counters& filed = counters();
-  if (witness_->has_seen_all(filed) ? !witness_->cells.vouches_for(sum_of_cells)
-                                    : store_->needs_witness()) {
+  if (witness_->has_seen_all(filed) ? !witness_->vouches_for(sums) : store_->needs_witness()) {
     return failure(
         "nothing shows that its files are the latest. They may have been put back from a copy, and "
         "give stale pages. Delete the folder to begin an empty volume");
   }
-  witness_->cells.settle_on(sum_of_cells);
+  witness_->cells.settle_on(sums.cells);
+  witness_->donors_slabs.settle_on(sums.donors_slabs);
   filed.write_blocks_taken.raise_to(witness_->write_blocks_taken.value());
   filed.epoch.raise_to(witness_->epoch.value());
   witness_->write_blocks_taken.raise_to(filed.write_blocks_taken.value());
   witness_->epoch.raise_to(filed.epoch.value());
+  witness_->epoch_of_donors_slabs.set(witness_->epoch.value());
   store_in_order(witness_->is_set, 1);
   write_blocks_taken_ = std::make_unique<CheckedNumber>(filed.write_blocks_taken.value());
   return {};
@@ -145,7 +164,7 @@ Status VolumeState::open_root() {
 Status VolumeState::read_remains(const std::vector<std::string>& names) {
   remains_.emplace();
   uint64_t sum = 0;
-  uint64_t sum_of_cells = 0;
+  Sums sums;
   for (const std::string& name : names) {  // The donors come first.
     if (name.starts_with(kDonorFilePrefix)) {
       TRY(read_donor(name));
@@ -157,14 +176,15 @@ Status VolumeState::read_remains(const std::vector<std::string>& names) {
         return failure("its state file `{}` does not fit the others", name);
       }
       sum += scramble(stripe.description().index);
-      sum_of_cells += stripe.part_in_all_cells();
+      sums.cells += stripe.part_in_all_cells();
+      sums.donors_slabs += hash_of_donors_slabs(stripe.description());
       remains_->stripes.push_back(std::move(stripe));
     }
   }
   if (!changing_->stripes.vouches_for(sum)) {
     return failure("its state lacks a stripe's file, or has one too many");
   }
-  TRY(agree_with_witness(sum_of_cells));
+  TRY(agree_with_witness(sums));
   changing_->stripes.settle_on(sum);
   for (StripeRecord& stripe : remains_->stripes) {
     stripe.settle(witness_->cells);
@@ -219,13 +239,15 @@ bool VolumeState::fits(const StripeDescription& stripe) const {
 Result<StripeRecord> VolumeState::add_stripe(const StripeDescription& stripe) {
   const std::string name = stripe_file(stripe.index);
   changing_->stripes.will_add(scramble(stripe.index));
+  witness_->donors_slabs.will_add(hash_of_donors_slabs(stripe));
   TRY(StripeRecord::write(*store_, name, stripe));
+  witness_->donors_slabs.settle();
   changing_->stripes.settle();
   Result<StripeRecord> record = StripeRecord::open(*store_, name);
   if (record) {
     record->settle(witness_->cells);
   } else {
-    remove_stripe(stripe.index);
+    remove_stripe(stripe);
   }
   return record;
 }
@@ -239,14 +261,19 @@ Result<StripeRecord> VolumeState::rewrite_stripe(const StripeRecord& old,
     staying |= stripe.members[i].id == old.description().members[i].id ? bit(i) : 0;
   }
   record.set_bad_members(old.damaged_members() & staying, old.missing_members() & staying);
+  witness_->donors_slabs.will_add(hash_of_donors_slabs(stripe) -
+                                  hash_of_donors_slabs(old.description()));
   TRY(store_->rename(kNextStripeFile, stripe_file(stripe.index)));
+  witness_->donors_slabs.settle();
   record.settle(witness_->cells);
   return record;
 }
 
-void VolumeState::remove_stripe(uint32_t index) {
-  changing_->stripes.will_remove(scramble(index));
-  store_->remove(stripe_file(index));
+void VolumeState::remove_stripe(const StripeDescription& stripe) {
+  changing_->stripes.will_remove(scramble(stripe.index));
+  witness_->donors_slabs.will_remove(hash_of_donors_slabs(stripe));
+  store_->remove(stripe_file(stripe.index));
+  witness_->donors_slabs.settle();
   changing_->stripes.settle();
 }
 

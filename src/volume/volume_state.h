@@ -79,7 +79,7 @@ class VolumeState {
   Status save_donor(const Address& address, const DonorRecord& donor);
   Status save_zones(const HostZones& zones);
 
-  void remove_stripe(uint32_t index);
+  void remove_stripe(const StripeDescription& stripe);
   void remove_donor(const Address& address);
   // Removes every file. The counters can still be used.
   void erase();
@@ -90,19 +90,29 @@ class VolumeState {
     SetChecksum stripes;  // Of their indexes, so that a missing file is noticed.
   };
 
+  // Over all stripes' files.
+  struct Sums {
+    uint64_t cells = 0;
+    uint64_t donors_slabs = 0;
+  };
+
   // What the files must agree with.
   struct Witness {
     uint64_t is_set;
     CheckedNumber write_blocks_taken;
     CheckedNumber epoch;
     SetChecksum cells;
+    SetChecksum donors_slabs;  // A copy between donors changes these, and no cell.
+    // Follows `epoch`, but not under earlier releases, which keep no `donors_slabs`.
+    CheckedNumber epoch_of_donors_slabs;
 
     bool has_seen_all(const Counters& filed) const;
+    bool vouches_for(const Sums& sums) const;
   };
   static_assert(sizeof(Witness) <= StateStore::kWitnessSize);
 
   Status open_root();
-  Status agree_with_witness(uint64_t sum_of_cells);
+  Status agree_with_witness(const Sums& sums);
   Status read_remains(const std::vector<std::string>& names);
   Status read_donor(const std::string& name);
   Status read_zones();

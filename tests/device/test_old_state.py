@@ -167,6 +167,29 @@ def test_a_copy_is_accepted_only_if_no_page_has_changed(cluster, state, start_de
         device.kill()
 
 
+def test_a_copy_from_before_a_drain_is_refused_and_costs_no_page(start_cluster, state, start_device):
+    cluster = start_cluster(hosts=5, lend="64M", slab="4M")
+    for host in cluster[3:]:
+        host.lend("0")
+    device = start_device(cluster[0], SIZE, state=state)
+    data = device.fill()
+    device.kill()
+    copy = read_files(state)
+    device = start_device(cluster[0], SIZE, state=state)
+    for old, new in zip(cluster[1:3], cluster[3:]):
+        new.lend("64M")
+        old.command("drain")
+    device.kill()
+    latest = read_files(state)
+    write_files(copy)
+    with pytest.raises(RuntimeError, match="cannot use the volume"):
+        start_device(cluster[0], SIZE, state=state)
+    for file in copy.keys() - latest.keys():
+        file.unlink()
+    write_files(latest)
+    assert_same(start_device(cluster[0], SIZE, state=state).read(), data)
+
+
 def test_new_attributes_are_not_taken_for_a_copy(cluster, state, start_device):
     def start():
         return start_device(cluster[0], SIZE, state=state, wrapper=["unshare", "--ipc"])

@@ -49,6 +49,10 @@ StateFiles parse_sample(const std::string& text) {
   return files;
 }
 
+StripeDescription stripe_on_a_donor(SlabId slab) {
+  return {0, 1, {.data = 1, .spare = 0}, {{Address(), slab, kTestPageSize}}};
+}
+
 // A store that can be made to run out of memory.
 class ExhaustibleStore final : public StateStore {
  public:
@@ -203,6 +207,93 @@ TEST_F(LastingState, AgreesWithItsWitnessAfterEveryInstruction) {
       EXPECT_TRUE(VolumeState::open(with(copy), options_));
     }
   });
+}
+
+TEST_F(LastingState, ItsDonorsSlabsAgreeWithItsWitnessAfterEveryInstruction) {
+  const auto store = *MappedStateStore::open(folder_);
+  store->set_witness(*open_or_make_witness(*store), /*is_needed=*/false);
+  VolumeState state = *VolumeState::open(with(*store), options_);
+  ASSERT_TRUE(state.save_donor(Address(), {}));
+  const auto work = [&] {
+    state.raise_epoch();
+    const StripeRecord first = *state.add_stripe(stripe_on_a_donor(SlabId{1}));
+    state.remove_stripe(state.rewrite_stripe(first, stripe_on_a_donor(SlabId{2}))->description());
+  };
+  std::pair<StateFiles, std::vector<std::byte>> last;
+  single_step(work, [&] {
+    const Bytes witness = store->witness().bytes;
+    if (decltype(last) now{files_of(*store), {witness.begin(), witness.end()}}; now != last) {
+      last = std::move(now);
+      WaryStore copy;
+      put_files(copy, last.first);
+      std::ranges::copy(witness, copy.witness().bytes.begin());
+      EXPECT_TRUE(VolumeState::open(with(copy), options_));
+    }
+  });
+}
+
+TEST_F(LastingState, AStripesFileFromBeforeACopyBetweenDonorsIsRefused) {
+  HeapStateStore store;
+  VolumeState state = *VolumeState::open(with(store), options_);
+  ASSERT_TRUE(state.save_donor(Address(), {}));
+  const StripeRecord first = *state.add_stripe(stripe_on_a_donor(SlabId{1}));
+  const StateFiles older = files_of(store);
+  ASSERT_TRUE(state.rewrite_stripe(first, stripe_on_a_donor(SlabId{2})));
+  const StateFiles latest = files_of(store);
+  put_files(store, older);
+  EXPECT_FALSE(VolumeState::open(with(store), options_));
+  put_files(store, latest);
+  EXPECT_TRUE(VolumeState::open(with(store), options_));
+}
+
+TEST_F(LastingState, MayHaveBeenUsedByAReleaseThatKeptLessInItsWitness) {
+  HeapStateStore store;
+  constexpr size_t kSizeOfItsWitness = 40;
+  VolumeState state = *VolumeState::open(with(store), options_);
+  const MutableBytes rest = store.witness().bytes.subspan(kSizeOfItsWitness);
+  const std::vector<std::byte> untouched(rest.begin(), rest.end());
+  state.raise_epoch();
+  ASSERT_TRUE(state.save_donor(Address(), {}));
+  ASSERT_TRUE(state.add_stripe(stripe_on_a_donor(SlabId{1})));
+  for (const auto& left : {untouched, std::vector<std::byte>(rest.size())}) {
+    std::ranges::copy(left, rest.begin());
+    EXPECT_TRUE(VolumeState::open(with(store), options_));
+    EXPECT_TRUE(VolumeState::open(with(store), options_));
+  }
+}
+
+// As a snapshot of the whole machine would, this takes the witness back too.
+TEST_F(LastingState, SlabsThatAreNewerThanItsRecordsAreKeptUntilItEnds) {
+  HeapStateStore store;
+  TestCluster cluster({.donors = 2, .racks = 2});
+  CheckedVolume volume(cluster, cluster.volume_options(), &store);
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, 8)));
+  const StateFiles snapshot = files_of(store);
+  const MutableBytes witness = store.witness().bytes;
+  const std::vector<std::byte> its_witness(witness.begin(), witness.end());
+  const uint64_t lent_before = cluster.lent_bytes();
+  ASSERT_TRUE(volume.write(CheckedVolume::range(8, 4 * kTestSlabPages)));
+  volume.crash();
+  cluster.world().run_for(1s);
+  const uint64_t lent = cluster.lent_bytes();
+  ASSERT_GT(lent, lent_before);
+  for (const auto& [name, contents] : files_of(store)) {
+    store.remove(name);
+  }
+  put_files(store, snapshot);
+  std::ranges::copy(its_witness, witness.begin());
+  for (int revivals = 0; revivals < 2; ++revivals) {
+    volume.revive();
+    cluster.world().run_for(10s);
+    EXPECT_GE(cluster.lent_bytes(), lent - lent_before);
+  }
+  const uint64_t kept = cluster.lent_bytes();
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, 8 + 4 * kTestSlabPages)));
+  EXPECT_TRUE(volume.read_all());
+  EXPECT_GT(cluster.lent_bytes(), kept);
+  volume.volume().close(1s, [] {});
+  cluster.world().run_for(2s);
+  EXPECT_EQ(cluster.lent_bytes(), 0);
 }
 
 TEST_F(LastingState, NoWriteNumberIsUsedTwiceThoughTheFilesArePutBack) {
