@@ -38,9 +38,9 @@ using Inquiries = std::vector<HostInquiry>;
 
 Result<Inquiries> inquiries_to_every_donor(const HostStatus& here, const Terms& terms) {
   TRY_ASSIGN(const Address own, Address::parse(here.listen));
-  Inquiries inquiries = {{.donor = own}};
+  Inquiries inquiries = {{.donor = own, .asks_for_agents = true}};
   for (const Candidate& peer : terms.candidates) {
-    inquiries.push_back({.donor = peer.address});
+    inquiries.push_back({.donor = peer.address, .asks_for_agents = true});
   }
   return inquiries;
 }
@@ -52,6 +52,33 @@ void name_unanswered(const Inquiries& inquiries) {
                  inquiry.donor.to_string(), inquiry.problem);
     }
   }
+}
+
+// A host that only borrows is on nobody's list of peers, so its agent is also sought where its
+// volumes have told the donors to find it. Those that answer there join the survey.
+Status call_agents_that_donors_name(const std::string& host, const std::string& secret,
+                                    Inquiries& survey) {
+  std::set<Address> agents;
+  for (const HostInquiry& inquiry : survey) {
+    agents.insert(inquiry.agents.begin(), inquiry.agents.end());
+  }
+  Inquiries more;
+  for (const Address& agent : agents) {
+    if (std::ranges::count(survey, agent, &HostInquiry::donor) == 0) {
+      more.push_back({.donor = agent});
+    }
+  }
+  TRY(inquire_about_host(host, secret, more));
+  std::ranges::copy_if(more, std::back_inserter(survey), &HostInquiry::has_spoken);
+  for (const HostInquiry& inquiry : survey) {
+    if (agents.contains(inquiry.donor) && inquiry.has_spoken && !inquiry.problem.empty()) {
+      return failure(
+          "something runs at {}, where the agent of {} was, and cannot be asked which volumes are "
+          "alive: {}. Nothing was deleted",
+          inquiry.donor.to_string(), host, inquiry.problem);
+    }
+  }
+  return {};
 }
 
 Status check_that_host_is_gone(const std::string& host, const Inquiries& survey) {
@@ -231,6 +258,7 @@ Result<int> forget(const ForgetOptions& options) {
   TRY_ASSIGN(Inquiries survey, inquiries_to_every_donor(here, terms));
   TRY(inquire_about_host(host, terms.secrets.front(), survey));
   name_unanswered(survey);
+  TRY(call_agents_that_donors_name(host, terms.secrets.front(), survey));
   if (options.dead_only) {
     TRY(check_that_one_agent_answers(host, survey));
     // Only a list from after the survey has every living volume that the survey found.

@@ -32,7 +32,7 @@ class Inquirer final : private Call::Caller {
     for (const VolumeId volume : volumes) {
       call_.send(request, bytes_of(Name::of_volume("", host_, volume)));
     }
-    replies_due_ = volumes.size();
+    replies_due_ += volumes.size();
   }
 
   // One at a time, since the donor may be too busy to check it.
@@ -45,10 +45,14 @@ class Inquirer final : private Call::Caller {
   }
 
   Status on_welcome(Site donor, std::span<const SlabReport> /*slabs*/) override {
+    inquiry_.has_spoken = true;
     inquiry_.donor_name = std::move(donor.host);
     inquiry_.donor_key = call_.donor_key();
     if (inquiry_.to_forget.empty()) {
       ask_about(inquiry_.to_look_for, {.kind = Kind::kListVolumes});
+      if (inquiry_.asks_for_agents && call_.version() >= 7) {
+        ask_about({VolumeId{}}, {.kind = Kind::kListVolumes, .flags = kFlagWantsAgents});
+      }
     } else if (call_.version() == 5) {
       ask_about(inquiry_.to_forget, {.kind = Kind::kFarewell, .flags = kFlagForget});
     } else {
@@ -61,10 +65,14 @@ class Inquirer final : private Call::Caller {
 
   Status on_reply(const Header& reply, Bytes body) override {
     std::vector<VolumeReport> volumes;
-    if (replies_due_ == 0 || !decode_list(body, volumes)) {
+    const bool lists_agents = (reply.flags & kFlagListsAgents) != 0;
+    if (replies_due_ == 0 ||
+        !(lists_agents ? decode_list(body, inquiry_.agents) : decode_list(body, volumes))) {
       return failure("it sent a malformed reply");
     }
-    inquiry_.volumes.insert(inquiry_.volumes.end(), volumes.begin(), volumes.end());
+    if ((reply.flags & kFlagWantsAgents) == 0) {
+      inquiry_.volumes.insert(inquiry_.volumes.end(), volumes.begin(), volumes.end());
+    }
     replies_due_ -= reply.outcome == Outcome::kNoRoom ? 0 : 1;
     if (is_relaying_) {
       relay_next_release();
@@ -75,6 +83,7 @@ class Inquirer final : private Call::Caller {
   }
 
   void on_end(const Channel::Ending& ending) override {
+    inquiry_.has_spoken |= ending.violation || call_.was_turned_away();
     if (ending.violation) {
       end(ending.violation->message);
     } else if (ending.state == StreamState::kRefused) {

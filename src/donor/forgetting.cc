@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "protocol/operator_key.h"
 
@@ -10,6 +11,7 @@ namespace spillway {
 namespace {
 
 constexpr size_t kMaxVolumeReports = kMaxWelcomeSize / sizeof(VolumeReport);
+constexpr size_t kMaxAgentReports = 256;
 
 VolumeReport report_on(const Tenant& tenant) {
   return {tenant.volume_id, tenant.held_bytes(), tenant.expired ? 1U : 0U};
@@ -58,6 +60,18 @@ std::vector<VolumeReport> list_volumes_of_host(const Ledger& ledger, const Name&
   std::ranges::stable_sort(volumes, {}, &VolumeReport::is_silent);
   volumes.resize(std::min(volumes.size(), kMaxVolumeReports));
   return volumes;
+}
+
+std::vector<Address> list_agents_of_host(const Ledger& ledger, const Name& subject) {
+  const std::string host = subject.host_part().escaped();
+  std::set<Address> agents;
+  for (const auto& [token, tenant] : ledger.tenants()) {
+    if (tenant.host == host && !tenant.slabs.empty() && tenant.agent.port != 0 &&
+        agents.size() < kMaxAgentReports) {
+      agents.insert(tenant.agent_to_call());
+    }
+  }
+  return {agents.begin(), agents.end()};
 }
 
 std::vector<VolumeReport> forget_volume(Ledger& ledger, const Name& subject) {

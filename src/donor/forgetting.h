@@ -13,6 +13,9 @@ namespace spillway {
 // If the subject's volume is one that this donor's own agent lists, there is only that.
 std::vector<VolumeReport> list_volumes_of_host(const Ledger& ledger, const Name& subject);
 
+// The agents that those volumes have named. They need not be among anybody's peers.
+std::vector<Address> list_agents_of_host(const Ledger& ledger, const Name& subject);
+
 // For the donor's own operator. Deletes the volume's slabs, and returns what it deleted. That is
 // nothing unless its lease has run out.
 std::vector<VolumeReport> forget_volume(Ledger& ledger, const Name& subject);

@@ -53,6 +53,8 @@ struct Tenant {
   void learn_key(const Name& names) {
     key = names.key_part() != PublicKey{} ? names.key_part() : key;
   }
+  // Where to call its agent, which may listen on all its host's addresses.
+  Address agent_to_call() const { return {agent.is_wildcard() ? origin : agent.ip, agent.port}; }
   void hear_owner() {
     silence = next_whose_at = {};
     is_death_attested = false;

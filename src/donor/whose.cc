@@ -46,8 +46,7 @@ void ask_whose(Ledger& ledger, PeerLinks& links, Tenant& tenant) {
     return;
   }
   tenant.next_whose_at = tenant.silence + gap_after(tenant.silence);
-  const Address agent{tenant.agent.is_wildcard() ? tenant.origin : tenant.agent.ip,
-                      tenant.agent.port};
+  const Address agent = tenant.agent_to_call();
   const WhoseQuestion question{tenant.key, tenant.volume_id, own_address_for(tenant)};
   links.send(agent, {{.kind = Kind::kWhose},
                      concatenate({bytes_of(question)}),

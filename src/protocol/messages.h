@@ -106,6 +106,11 @@ constexpr uint16_t kFlagAttested = 128;  // On a witness's farewell: see Death::
 // anybody. On the reply: the payload has no tag. A donor that does not know the flag sends one.
 constexpr uint16_t kFlagUntagged = 2048;
 
+// On a kListVolumes: list the Addresses of those volumes' agents instead. A donor that does so
+// replies with the second flag. One that does not know the first repeats it, and lists the volumes.
+constexpr uint16_t kFlagWantsAgents = 4096;
+constexpr uint16_t kFlagListsAgents = 8192;
+
 constexpr size_t kMaxExtents = 64;
 constexpr size_t kMaxPayloadSize = kMaxExtents * kPageSize;
 constexpr size_t kMaxSlabsPerTenant = 65536;

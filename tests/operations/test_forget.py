@@ -230,3 +230,42 @@ def test_it_spares_the_volumes_of_a_host_that_has_been_renamed(cluster, paused_d
     said = cluster[1].command("forget", "host0").stdout
     paused_device()
     assert "renamed" in said
+
+
+def leave_off_the_lists(cluster):
+    """As a host that only borrows is. Its peers stay as they were."""
+    for host in cluster[1:]:
+        address = re.escape(cluster[0].status()["listen"])
+        text, found = re.subn(rf'{{[^{{}}]*"{address}"[^{{}}]*}},?', "", host.config.read_text())
+        assert found == 1
+        host.config.write_text(text)
+        host.command("reload")
+
+
+def test_it_refuses_a_host_whose_agent_answers_though_it_is_nobodys_peer(cluster, paused_device):
+    leave_off_the_lists(cluster)
+    for donor in cluster[1:]:
+        result = donor.command("forget", "host0", check=False)
+        assert result.returncode == 1 and "its agent answers" in result.stderr
+        assert "No donor" in donor.command("forget", "--dead-only", "host0").stdout
+    paused_device()
+
+
+def test_it_refuses_a_host_whose_agent_has_another_secret(cluster, paused_device, tmp_path):
+    secret = tmp_path / "secret"
+    secret.touch(0o600)
+    secret.write_text("c" * 64 + "\n")
+    cluster[0].configure(secret_file=str(secret))
+    cluster[0].restart()
+    for donor in cluster[1:]:
+        result = donor.command("forget", "host0", check=False)
+        assert result.returncode == 1 and "does not accept this host's secret. Nothing was deleted" in result.stderr
+        assert donor.status()["dropped_bytes"] == 0
+
+
+def test_it_frees_a_lost_host_that_was_nobodys_peer(cluster, start_device):
+    leave_off_the_lists(cluster)
+    lose_the_first_host(cluster, start_device)
+    cluster[1].command("forget", "host0", check=False)
+    assert "did not answer" not in cluster[2].command("forget", "host0").stderr
+    assert held_bytes(cluster) == 0
