@@ -75,10 +75,12 @@ std::optional<Action> action_for(const StripeFacts& stripe, const VolumeFacts& v
     return Action{Reason::kRepair, kAnyTier, seat_to_refill(stripe)};
   }
   if (worst == Health::kLeaving) {
-    // A drain waits for room with a spare, unless the pages could not outlive those who leave.
+    // A drain has no deadline, so a donor that is only late or restarting must not send it to local
+    // disk. Even then it waits for a spare, unless the pages could not outlive those who leave.
     const bool can_wait =
         are_enough([](const Holder& one) { return one.health == Health::kSound; });
-    const Tier floor = std::min(stripe.tier, can_wait ? Tier::kSavedLocally : Tier::kLocal);
+    const Tier last_resort = can_wait ? Tier::kSavedLocally : Tier::kLocal;
+    const Tier floor = std::min(stripe.tier, volume.donors_stay_short ? last_resort : Tier::kSaved);
     if (stripe.shape.is_coded() && volume.may_regain_room) {
       return Action{.reason = Reason::kLeaving, .floor = stripe.tier, .regains_room = true};
     }

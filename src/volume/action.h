@@ -43,6 +43,7 @@ struct StripeFacts {
 
 struct VolumeFacts {
   std::array<bool, kTiers> may_get{};  // Whether room of each tier, or better, may be had.
+  bool donors_stay_short = false;      // Several searches in a row have found too few donors.
   bool is_starved = false;             // Page-outs wait, and no stripe can be had for them.
   bool may_regain_room = false;        // Whether a stripe may be had from the donors' reserves.
   bool has_copies_in_place_of_code = false;  // On donors alone.

@@ -181,7 +181,8 @@ bool Mover::is_left_behind(const Stripe& stripe) const {
 VolumeFacts Mover::volume_facts() const {
   // A move that has ended the wait of page-outs is seen through.
   const bool was_starved = job_ && job_->reason == Reason::kCompaction && job_->regains_room;
-  VolumeFacts volume{.is_starved = was_starved || (page_outs_.is_blocked() && placer_.is_stuck()),
+  VolumeFacts volume{.donors_stay_short = placer_.donors_stay_short(),
+                     .is_starved = was_starved || (page_outs_.is_blocked() && placer_.is_stuck()),
                      .is_at_borrow_limit = placer_.is_at_borrow_limit(),
                      .is_disks_turn = context_.hurry.is_disks_turn(context_.now())};
   for (size_t tier = 0; tier < kTiers; ++tier) {

@@ -33,6 +33,7 @@ struct Case {
 
 constexpr Protection kCode{4, 2};
 constexpr VolumeFacts kOnlyDisk{.may_get = {true}};
+constexpr VolumeFacts kFewDonors{.may_get = {true, true}, .donors_stay_short = true};
 constexpr VolumeFacts kStarved{.is_starved = true, .may_regain_room = true};
 constexpr VolumeFacts kUncoded{.may_regain_room = true, .has_copies_in_place_of_code = true};
 constexpr VolumeFacts kAtLimit{.may_get = {true, true, true, true}, .is_at_borrow_limit = true};
@@ -61,14 +62,15 @@ const Case kCases[] = {
     {"RescueBeforeRepair", "rgs", {}, Action{kRescue, kLocal}},
     {"RepairOnTheDisksTurn", "sg", {}, Action{kRepair, kLocal, 1}, kDisksTurn},
 
-    {"DrainKeepsASpare", "ls", {}, Action{kLeaving, kSavedLocally, 0}},
-    {"DrainOfAllTakesAnything", "ll", {}, Action{kLeaving, kLocal, 1}},
+    {"DrainAsksForDonorsFirst", "ls", {}, Action{kLeaving, kSaved, 0}},
+    {"DrainKeepsASpare", "ls", {}, Action{kLeaving, kSavedLocally, 0}, kFewDonors},
+    {"DrainOfAllTakesAnything", "ll", {}, Action{kLeaving, kLocal, 1}, kFewDonors},
     {"DrainOfACodeMayUseTheReserve",
      "lsssss",
      {.shape = kCode},
      Action{kLeaving, kMemory, {}, true},
      kStarved},
-    {"DrainOfACode", "lsssss", {.shape = kCode}, Action{kLeaving, kSavedLocally}},
+    {"DrainOfACode", "lsssss", {.shape = kCode}, Action{kLeaving, kSavedLocally}, kFewDonors},
 
     {"DiskAloneGetsADonor", "s", {.tier = kLocal}, Action{kOffLocalDisk, kSavedLocally}},
     {"DiskIsLeft", "ss", {.tier = kSavedLocally}, Action{kOffLocalDisk, kSaved}},
