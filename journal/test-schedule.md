@@ -56,3 +56,8 @@ guests' disks are in memory, read-ahead no longer looks every 300 µs at a conta
 **That did not cure it** (bug 380). In the next whole run three guests failed, and it was stopped. On 7.3 the survivor's pages were on local disk, after donors had again left requests unanswered. On 6.12 a renewal began
 before the victim's slots were free, and 44 s passed. The third was not identified. The real-time server probably starves the donors, now that a burst is no longer held by `memory.max`.
 [Its causes](bug-380-one-slow-processor.md) were found later.
+
+## Builds first
+
+Seven cores carried the shared tests, those that wait, and two sanitized builds at once, all on one disk. Three of five tests that failed now and then were there.
+All builds and the lint now come first, on every core, and the two phases above follow without them. Each failure is repeated at the very end in one line: the test, its line, what it saw, the machine's pressure and the last warning.

@@ -6,6 +6,9 @@ import pytest
 
 from harness import Cluster, Device, machine_swap, shared_cluster
 from harness.checks import assert_no_crash, give_up
+from harness.gist import pytest_runtest_makereport, pytest_terminal_summary
+
+__all__ = ["pytest_runtest_makereport", "pytest_terminal_summary"]
 
 
 def spread_by_file(guests):

@@ -27,7 +27,7 @@ def test_they_outlive_the_own_zones_donors(start_cluster, start_device, joins_la
         home.command("reload")
     device = start_device(home, 2 * MIB, "2")
     data = device.fill()
-    wait_until(lambda: device.status()["leased_bytes"] == 8 * MIB, "nothing is leased ahead", seconds=30)
+    device.wait_until_nothing_is_leased_ahead(8 * MIB)
     home.config.write_text(config)
     home.command("reload")
 
@@ -49,7 +49,7 @@ def test_or_to_a_host_that_is_given_another_zone(start_cluster, start_device):
     other.lend("0")
     device = start_device(home, 2 * MIB, "2")
     data = device.fill()
-    wait_until(lambda: device.status()["leased_bytes"] == 8 * MIB, "nothing is leased ahead", seconds=30)
+    device.wait_until_nothing_is_leased_ahead(8 * MIB)
     other.configure(zone="b")
     other.restart()
     wait_until(lambda: other.lent_bytes() > 0 and device.status()["degraded_bytes"] == 0,

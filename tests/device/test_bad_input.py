@@ -4,12 +4,11 @@ import contextlib
 import os
 import socket
 import struct
-import time
 
 import nbd
 import pytest
 
-from harness import MIB, PAGE, spillway, wait_until
+from harness import MIB, PAGE, spillway, wait_until, wait_until_steady
 from harness.checks import assert_same
 
 pytestmark = pytest.mark.sanitized
@@ -137,22 +136,13 @@ def test_broken_nbd_conversations(device):
             vanishing.sendall(option(1) + message)
 
 
-def wait_until_spare_slabs_are_back(cluster, device):
+def wait_until_spare_slabs_are_back(cluster):
     """The data fills one stripe, unless a slow donor has made some of it go to another."""
-    if not device.status()["rerouted_writes"]:
-        wait_until(lambda: cluster.lent_bytes() == 2 * 4 * MIB, "the spare slabs have gone back")
-        return
-
-    def is_steady():
-        lent = cluster.lent_bytes()
-        time.sleep(8)  # An empty stripe goes back within two.
-        return cluster.lent_bytes() == lent
-
-    wait_until(is_steady, "no more slabs go back")
+    wait_until_steady(cluster.lent_bytes, "the spare slabs have gone back", 8, or_until=2 * 4 * MIB)
 
 
 def test_strangers_are_turned_away(cluster, device):
-    wait_until_spare_slabs_are_back(cluster, device)
+    wait_until_spare_slabs_are_back(cluster)
     donor = cluster.fullest_donor()
     lent = donor.lent_bytes()
     for service in ("listen", "metrics"):

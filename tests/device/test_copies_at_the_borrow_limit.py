@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from harness import MIB, wait_until
+from harness import MIB, wait_until, wait_until_steady
 from harness.checks import assert_same
 
 pytestmark = pytest.mark.idle
@@ -21,7 +21,9 @@ def test_it_takes_writes_again_once_the_donor_is_back(cleanup, start_cluster, st
     data = device.fill()
 
     donors[0].kill()
-    wait_until(lambda: 3 * device.status()["makeshift_bytes"] >= LIMIT, "three copies fill the limit")
+    wait_until(lambda: device.status()["makeshift_bytes"] > 0, "the repair makes three copies")
+    wait_until_steady(lambda: device.status()["makeshift_bytes"], "the limit stops it", 8, or_until=LIMIT // 3)
+    assert device.status()["leased_bytes"] >= LIMIT
     if a_writer_waits:
         source = home.directory / "source"
         source.write_bytes(data)

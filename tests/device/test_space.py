@@ -157,6 +157,7 @@ def is_still_mapping_slabs(host):
                for stat in map(Path.read_text, Path(f"/proc/{host.pid}/task").glob("*/stat")))
 
 
+@pytest.mark.alone
 def test_idle_processes_use_under_a_hundredth_of_a_core(cluster, start_device):
     device = start_device(cluster[0], 16 * MIB)
     device.fill()

@@ -6,7 +6,7 @@ import tempfile
 from pathlib import Path
 
 from .process import start_pausable
-from .program import MIB, SPILLWAY, wait_until
+from .program import MIB, SPILLWAY, wait_until, wait_until_steady
 
 
 def accepts(path):
@@ -66,6 +66,13 @@ class Device:
 
         [entry] = wait_until(fresh_entries, "the device answers its agent")
         return entry
+
+    def wait_until_nothing_is_leased_ahead(self, needed):
+        """Its data takes `needed` bytes of slabs, unless a slow donor has sent some of it to further ones.
+
+        An empty stripe goes back within 2 s, so whatever stays for far longer holds pages.
+        """
+        wait_until_steady(lambda: self.status()["leased_bytes"], "nothing is leased ahead", 8, or_until=needed)
 
     def connect(self):
         import nbd  # Here, so that the demo needs no libnbd.

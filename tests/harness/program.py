@@ -36,3 +36,17 @@ def wait_until(condition, what, seconds=30, interval=0.02):
             raise TimeoutError(f"waited {seconds} s until {what}")
         time.sleep(interval)
     return value
+
+
+def wait_until_steady(measure, what, quiet_seconds, or_until=None, seconds=30):
+    """Returns `measure()` once it has not changed for `quiet_seconds`, or is `or_until`."""
+    value, since = None, None
+
+    def is_steady():
+        nonlocal value, since
+        if (latest := measure()) != value:
+            value, since = latest, time.monotonic()
+        return value == or_until or time.monotonic() - since >= quiet_seconds
+
+    wait_until(is_steady, what, seconds)
+    return value

@@ -5,7 +5,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import MIB, wait_until
+from harness import MIB, wait_until, wait_until_steady
 from harness.checks import assert_same
 
 SIZE = 8 * MIB
@@ -46,7 +46,7 @@ def test_a_host_that_stays_short_does_not_ask_twice_for_what_is_overdue(cleanup,
     donor.restart()
     device = start_device(borrower, SIZE)
     device.fill()
-    wait_until(lambda: donor.lent_bytes() == SIZE, "the slabs that were leased ahead are back")
+    wait_until_steady(donor.lent_bytes, "the slabs that were leased ahead are back", 8, or_until=SIZE)
     device.process.send_signal(signal.SIGSTOP)
     cleanup.callback(device.process.send_signal, signal.SIGCONT)
     show_cgroup(current=1024 * MIB)

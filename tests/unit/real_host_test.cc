@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -141,7 +142,14 @@ TEST(DirectDisk, SavesAndReadsScatteredPagesInAnyOrder) {
   host.run_until(done);
 }
 
+// While it exists each page takes a fault of its own, whatever huge pages the host allows.
+struct OnlySmallPages {
+  OnlySmallPages() { EXPECT_EQ(::prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0), 0); }
+  ~OnlySmallPages() { ::prctl(PR_SET_THP_DISABLE, 0, 0, 0, 0); }
+};
+
 TEST(DirectDisk, KeepsItsBufferBetweenSavesAndFreesItWhenIdle) {
+  const OnlySmallPages only_small_pages;
   constexpr int kSaves = 40;
   constexpr long kBufferPages = 30;  // A larger save would take a ContiguousBuffer.
   const auto page_faults = [] {
