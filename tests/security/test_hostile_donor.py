@@ -21,7 +21,7 @@ class Enemy(wire.FakeDonor):
         with socket.create_connection(address) as genuine:
             self._greeting = wire.Line(genuine).take(12)
         self._secret, self._pause = secret, pause
-        self._slabs = range(1000, 1000 + made_up_slabs)
+        self._slabs = range(2**31, 2**31 + made_up_slabs)  # A volume releases none that is just ahead of its counter.
         self.tokens = set()
         self.written = b""
         super().__init__(host, self._serve)
