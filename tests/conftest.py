@@ -9,6 +9,7 @@ from harness.checks import assert_no_crash, give_up
 from harness.gist import pytest_runtest_makereport, pytest_terminal_summary
 
 __all__ = ["pytest_runtest_makereport", "pytest_terminal_summary"]
+from harness.vm_outcome import GuestStatus
 
 
 def spread_by_file(guests):
@@ -20,6 +21,12 @@ def spread_by_file(guests):
 def pytest_collection_modifyitems(items):
     places = spread_by_file([item for item in items if item.get_closest_marker("guest")])
     items.sort(key=lambda item: (not item.get_closest_marker("lengthy"), places.get(item, 0)))
+
+
+def pytest_assertrepr_compare(op, left, right):
+    """Or pytest would cut short what a guest says of its failure."""
+    values = left if isinstance(left, list) else [left]
+    return [f"{left!r} {op} {right!r}"] if any(isinstance(value, GuestStatus) for value in values) else None
 
 
 @pytest.fixture(autouse=True)

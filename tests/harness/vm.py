@@ -15,6 +15,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 from .emulator import qemu_command
@@ -22,6 +23,7 @@ from .kernels import KERNELS, Kernel
 from .program import SPILLWAY
 from .puppet import PROGRAMS
 from .vm_console import KERNEL_OPTIONS, QEMU_OPTIONS, watch_guest
+from .vm_outcome import status_of
 
 INIT = Path(__file__).with_name("vm_init.sh")
 FOLDER = os.environ.get("SPILLWAY_TEST_GUEST_FOLDER", "/var/tmp")  # For the guests' disks.
@@ -108,13 +110,12 @@ def boot(kernel, disk, init, seconds, memory="2G", kernel_options="", processor=
         "-append", "console=ttyS0 quiet panic=-1 mitigations=off tsc=reliable "
                    f"root=/dev/nvme0n1 rootwait rw init={init} {KERNEL_OPTIONS} {kernel_options}"]
     for _ in range(MOST_BOOTS):
-        console = watch_guest(qemu, seconds)
+        began = time.monotonic()
+        console, state = watch_guest(qemu, seconds)
         # qemu's threads now and then miss the kernel patching its own code as it boots.
         if "Oops: int3" not in console or re.search(r"^\d+\.\d+\.\d", console, re.MULTILINE):
             break
-    if ended := re.search(r"^script ended with status (\d+)", console, re.MULTILINE):
-        return int(ended[1])
-    raise RuntimeError(f"the guest crashed, or had not finished after {seconds} s")
+    return status_of(console, state, seconds, time.monotonic() - began)
 
 
 def run_in_vm(script, programs=(), seconds=240, *, kernel="6.12", kernel_options="", modules=(),

@@ -18,6 +18,8 @@ QUESTIONS = [
     (SERIAL_BREAK + "t", "Showing busy workqueues"),  # Every task's stack comes before that line.
     # qemu answers even if the kernel cannot. If it does not either, the emulator itself is stuck.
     (SWITCH_TO_MONITOR + "info registers -a\ninfo status\n", "VM status"),
+    # Kills every process but init, which then shows the last warnings.
+    (SWITCH_TO_MONITOR + SERIAL_BREAK + "i", "script ended with status"),
 ]
 SECONDS_FOR_AN_ANSWER = 30
 
@@ -43,18 +45,24 @@ def _print_lines(lines, seconds, last=None):
 
 def _dump_state(guest, lines):
     print("The guest has run out of time. Its processors and tasks follow.", flush=True)
+    answers = ""
     for question, last in QUESTIONS:
         try:
             guest.stdin.buffer.raw.write(question.encode())
         except BrokenPipeError:
-            return
-        _, is_answered = _print_lines(lines, SECONDS_FOR_AN_ANSWER, last)
+            break
+        answer, is_answered = _print_lines(lines, SECONDS_FOR_AN_ANSWER, last)
+        answers += answer
         if not is_answered:
             print(f"No line has said: {last}", flush=True)
+    return answers
 
 
 def watch_guest(qemu, seconds):
-    """Runs that command and prints its console as it comes. Returns what came within `seconds`."""
+    """Runs that command and prints its console as it comes.
+
+    Returns what came within `seconds`, and the guest's state if it had not ended by then.
+    """
     lines = queue.SimpleQueue()
     with subprocess.Popen(qemu, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
                           errors="replace") as guest:
@@ -67,9 +75,8 @@ def watch_guest(qemu, seconds):
         reader.start()
         try:
             console, has_ended = _print_lines(lines, seconds)
-            if not has_ended:
-                _dump_state(guest, lines)
+            state = "" if has_ended else _dump_state(guest, lines)
         finally:
             guest.kill()
             reader.join()
-    return console
+    return console, state

@@ -51,7 +51,16 @@ fi
 chown 0:0 / /var /var/tmp
 chmod 755 / /var /var/tmp
 
+cat >/bin/last_warnings <<'END'
+#!/bin/sh
+cat /var/tmp/cluster/host0/*.log /var/tmp/host/*.log 2>/dev/null | grep -E ' (warning|error|critical): ' |
+  sort | tail -n 5 | sed 's/^/log: /'
+END
+chmod +x /bin/last_warnings
+
 uname -r
 eval "${cluster_up:?}" >/dev/null && sh /script
-echo "script ended with status $?"
+status=$?
+[ $status = 0 ] || last_warnings
+echo "script ended with status $status"
 reboot -f

@@ -13,15 +13,21 @@ else
 fi
 
 fail() {
+  exec >/dev/console
+  set +e
   echo "FAILED: $*"
   grep -l '^State:.D' /proc/*/task/*/status 2>/dev/null | head -n 4 | while read -r status; do
     cat "${status%status}comm" "${status%status}stack" | head -n 12
   done
   dmesg | tail -n 10
   find /var/tmp/cluster/host0 /var/tmp/host -name '*.log' -exec tail -n 30 {} + 2>/dev/null
+  last_warnings
   echo "script ended with status 1"
   reboot -n -f # An orderly end could wait for the device.
 }
+
+# guests.py has each check call this first, so that a failure can name it.
+begin_check() { echo "check: $1" >/dev/console; }
 
 say() {
   echo "[$(cut -d ' ' -f 1 /proc/uptime)] $*"
@@ -36,11 +42,14 @@ fall_behind() {
 
 conclude() { [ ! -e /tmp/behind ] || exit 38; }
 
-# await CONDITION: evaluates it until it is true, for a minute or more.
+# await CONDITION: evaluates it until it is true, for a minute or more. That can outlast the guest's time, so it
+# says early what it waits for. In the end it traces the condition, which shows the values that were compared.
 await() {
   local tries=0
   until eval "$1" 2>/dev/null; do
-    [ $((tries += 1)) -lt 1200 ] || fail "it never came true that $1"
+    [ $((tries += 1)) != 60 ] || say "waiting until $1" >/dev/console
+    [ $tries -lt 1200 ] ||
+      fail "it never came true that $1; saw $( (set -x && eval "$1") 2>&1 | grep '^+' | tail -n 1)"
     usleep 50000
   done
 }

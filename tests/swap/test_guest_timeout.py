@@ -1,10 +1,11 @@
-"""A guest that runs out of time leaves enough on its console to tell why."""
+"""A guest that fails, or runs out of time, leaves enough to tell why."""
 
 import re
 
 import pytest
 
 from harness.vm import run_in_vm
+from swap.guests import run_checks
 
 pytestmark = pytest.mark.guest
 
@@ -19,3 +20,17 @@ def test_every_processor_and_task_is_shown(capsys):
     for processor in (0, 1):
         assert f"NMI backtrace for cpu {processor}" in console
         assert re.search(rf"^CPU#{processor}\n(?:.*\n){{4}}RIP=", console, re.MULTILINE)
+
+
+def test_a_failure_names_the_check_the_values_and_the_last_warning():
+    status = run_checks("jobs.sh", """
+usleep() { :; }
+counts_to_two() {
+  mkdir /var/tmp/host
+  echo "2027-01-01T00:00:00.000 agent warning: a donor is silent" >/var/tmp/host/agent.log
+  count=1
+  await '[ $count = 2 ]'
+}
+counts_to_two""", "6.12", [], cluster=None, processors=1)
+    with pytest.raises(AssertionError, match=r"^assert 1 .* in counts_to_two; .*count = 2 ]; saw .* 1 .=. 2 .*is silent"):
+        assert status == 0
