@@ -28,12 +28,16 @@ flood() {
 
 meet_other_guest() { nc 10.0.2.2 "${MEETING_PORT:?}" -e head -n 1; }
 
+start_bystander() {
+  start_checker bystander hold anonymous 10 killable "${bystanders_adjustment:-0}" \
+    spillway run --memory 8M --
+}
+
 # overcommit [COMMAND...]: containers that fit their limits, but not the host. The command runs
 # once the host has begun to swap. Each container must end with the right bytes, or be killed.
 # A small one that has pages out must be spared.
 overcommit() {
-  start_checker bystander hold anonymous 10 killable "${bystanders_adjustment:-0}" \
-    spillway run --memory 8M --
+  [ -d /tmp/bystander ] || start_bystander
   local size=$(($(available_mib) / 3)) before
   [ $size -ge 16 ] || size=16 # Or the bystander would rightly be killed first.
   say "$(available_mib) MiB is available"
@@ -121,9 +125,14 @@ silent_donors_kill_nobody() {
   ! grep 'out of memory' /var/tmp/host/agent.log || fail "the watchdog has killed"
 }
 
+# A host that is short need not lend. So each holds the other's pages before either runs short, and neither
+# stops its jobs before the other has begun to swap too.
 lends_while_both_are_short() {
   meet_other_guest
-  overcommit await "! spillway status --json | grep -q '^  .lent_bytes.: 0'"
+  start_bystander
+  await "spillway status --json | grep -q '^  .lent_bytes.: [1-9]'"
+  meet_other_guest
+  overcommit meet_other_guest
   meet_other_guest
 }
 
