@@ -57,8 +57,11 @@ std::optional<TaskStat> thread_stat(pid_t thread) {
   const auto field = [&](size_t number_in_manual) {
     return to_number(fields[number_in_manual - kFirst]);
   };
-  return TaskStat{
-      .state = fields[0][0], .parent = static_cast<pid_t>(field(4)), .virtual_bytes = field(kLast)};
+  constexpr uint64_t kMemallocFlag = 0x800;  // PF_MEMALLOC
+  return TaskStat{.state = fields[0][0],
+                  .parent = static_cast<pid_t>(field(4)),
+                  .virtual_bytes = field(kLast),
+                  .is_reclaiming = (field(9) & kMemallocFlag) != 0};
 }
 
 std::string unique_name_of(pid_t process) {

@@ -22,26 +22,36 @@ bool has_writes_under_way(pid_t thread) {
   return cgroup && cgroup->breakdown().writeback != 0;
 }
 
-// As the agent's threads do. They then reclaim in a container's cgroup, not in their own.
-bool is_paging_for_another(pid_t thread) {
+// Advice can also wait for a write that it has not begun itself.
+bool is_advising(pid_t thread) {
   return sleeping_call(thread).value_or(SleepingCall()).number == SYS_process_madvise &&
          !folder::has(folder::kUnreachable);
 }
 
 // The kernel removes a cgroup only once every write to its files has ended, and some reclaim.
-bool is_removing_a_cgroup(pid_t thread) {
+// Meanwhile it lets nobody open those files.
+bool holds_up_a_cgroups_removal(pid_t thread) {
   const SleepingCall call = sleeping_call(thread).value_or(SleepingCall());
-  return call.number == SYS_rmdir ||
-         (call.number == SYS_unlinkat && (call.arguments[2] & AT_REMOVEDIR) != 0);
+  if (call.number != SYS_write && call.number != SYS_pwrite64 && call.number != SYS_writev) {
+    return false;
+  }
+  const Path file = proc_path(thread, "fd") / std::to_string(call.arguments[0]);
+  std::error_code gone;
+  if (!std::filesystem::read_symlink(file, gone).filename().native().starts_with("memory.")) {
+    return false;
+  }
+  const Result<Fd> opened = open_file(file, O_RDONLY | O_NONBLOCK);
+  return !opened && opened.error().code == ENODEV;
 }
 
 // A killed thread that waits for something else, such as a read, would only cost the others their
-// writes. So its cgroup must have some under way.
+// writes. So it must be reclaiming, as the agent's do in others' cgroups, or have some under way.
 bool is_stuck_in_ending(pid_t thread) {
-  return thread_stat(thread).value_or(TaskStat()).state == 'D' &&
+  const TaskStat stat = thread_stat(thread).value_or(TaskStat());
+  return stat.state == 'D' &&
          (is_pending_for(thread, SIGKILL)
-              ? has_writes_under_way(thread) || is_paging_for_another(thread)
-              : is_removing_a_cgroup(thread));
+              ? stat.is_reclaiming || has_writes_under_way(thread) || is_advising(thread)
+              : holds_up_a_cgroups_removal(thread));
 }
 
 bool has_stuck_ending(pid_t process) {

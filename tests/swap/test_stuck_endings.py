@@ -26,16 +26,20 @@ def test_a_job_that_is_killed_in_a_full_pool_ends(kernel, transport):
     assert run_checks("jobs.sh", commands, kernel, [transport], cluster=[*NO_DISK, "--lend", "32M"], processors=2) == 0
 
 
-def test_a_killed_agent_that_was_paging_a_container_out_ends():
-    """Bug 1473. page_out stands in for its threads, which are caught there only by chance."""
-    commands = """
+@pytest.mark.parametrize("program, arguments", [
+    pytest.param("page_out", "$(pidof page_checker)", id="advice"),
+    pytest.param("dd", "if=/tmp/amount of=$top/job/memory.reclaim", id="reclaim")])
+def test_a_killed_agent_that_was_paging_a_container_out_ends(program, arguments):
+    """Bug 1473. The program stands in for its threads, which are caught there only by chance."""
+    commands = f"""
+        echo 90M >/tmp/amount
         echo never >/sys/kernel/mm/transparent_hugepage/enabled
         spillway run --memory 16M -- true
         start_checker job hold anonymous 100 in_cgroup job unlimited
-        in_cgroup agent unlimited page_out $(pidof page_checker) &
+        in_cgroup agent unlimited {program} {arguments} &
         await "spillway status | grep -q 'waiting for room' || ! sleep 1"
-        agent=$(pidof page_out)
-        is_stuck() { grep -q rq_qos_wait /proc/$agent/stack; }
+        agent=$(pidof {program})
+        is_stuck() {{ grep -q rq_qos_wait /proc/$agent/stack; }}
         await "is_stuck && sleep 2 && is_stuck"
         kill -KILL $agent
         await "! kill -0 $agent"
@@ -57,13 +61,24 @@ def test_a_cgroup_that_is_being_reclaimed_from_can_be_removed():
         reclaimer=$!
         is_stuck() { grep -q rq_qos_wait /proc/$reclaimer/stack; }
         await "is_stuck && sleep 2 && is_stuck"
+        say "removing a plain folder, which fails no writes (bug 2027)"
+        mkdir /other
+        truncate -s 8M /other.img && mke2fs -F /other.img >/dev/null
+        modprobe loop && mount -t ext4 -o loop /other.img /other
+        mkdir /other/empty
+        fsfreeze --freeze /other
+        rmdir /other/empty &
+        sleep 4
+        grep -q '^State:.D' /proc/$!/status || fail "rmdir did not wait"
+        fsfreeze --unfreeze /other
+        ! dmesg | grep Write-error || fail "writes have failed"
         kill -USR1 $reclaimer
         say "removing it"
         (rmdir $top/ended && touch /tmp/removed) &
         await "[ -e /tmp/removed ]"
         say "it has gone"
     """ + END
-    assert run_checks("jobs.sh", commands, "6.12", ["ublk"], cluster=NO_DISK, processors=2) == 0
+    assert run_checks("jobs.sh", commands, "6.12", ["ublk", "loop"], cluster=NO_DISK, processors=2) == 0
 
 
 @pytest.mark.long
