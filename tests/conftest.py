@@ -7,9 +7,9 @@ import pytest
 from harness import Cluster, Device, machine_swap, shared_cluster
 from harness.checks import assert_no_crash, give_up
 from harness.gist import pytest_runtest_makereport, pytest_terminal_summary
+from harness.vm_outcome import GuestStatus
 
 __all__ = ["pytest_runtest_makereport", "pytest_terminal_summary"]
-from harness.vm_outcome import GuestStatus
 
 
 def spread_by_file(guests):

@@ -107,8 +107,11 @@ Result<int> run_in(const RunOptions& options, const Cgroup& cgroup) {
                                        .processes = [&] { return cgroup.processes(); }}),
                              monotonic_now() - start, supervision.finish()};
 
-  drop_dead_swap_cache(cgroup);
+  const bool do_writes_end = drop_dead_swap_cache(cgroup);
   await_freeing_of_slots(cgroup, meter);
+  if (do_writes_end) {
+    drop_dead_swap_cache(cgroup);  // Of the memory that was freed only now.
+  }
   if (cgroup.has_pages_in_swap()) {
     // The agent does this too, but later, and on version 1 a reader of those pages cannot wait.
     limits::lift_limit_of_job(cgroup);
@@ -127,12 +130,12 @@ Result<int> run(const RunOptions& options) {
              Cgroup::create(kCgroupPrefix + unique_name_of(::getpid()), options.memory));
   cgroup.remove_abandoned_siblings(kCgroupPrefix);
   const Result<Fd> claim = cgroup.claim();
-  const Result<int> wait_status = claim ? run_in(options, cgroup) : claim.error();
-  // One whose job has left files in swap stays, until the agent removes it.
-  const Status removed = cgroup.has_pages_in_swap() ? Status() : cgroup.remove();
-  TRY(wait_status);
-  TRY(removed);
-  return *wait_status;
+  Result<int> wait_status = claim ? run_in(options, cgroup) : claim.error();
+  // The agent reclaims and removes one that stays.
+  if (const Status removed = cgroup.holds_swap() ? Status() : cgroup.remove(); !removed) {
+    spdlog::warn("leaving the job's cgroup to the agent: {}", removed.error().message);
+  }
+  return wait_status;
 }
 
 }  // namespace spillway::engine

@@ -20,6 +20,9 @@ constexpr Duration kBusyLookInterval = 10ms;
 constexpr Duration kAlertLookInterval = 20ms;
 constexpr Duration kOwnerCheckInterval = 500ms;
 
+// A running container clears an excess over its memory.high well within this.
+constexpr Duration kSmallExcessMayLast = 500ms;
+
 constexpr Duration kStuckForGood = 500ms;
 // `run` kills its own job sooner, unless it is paused.
 constexpr Duration kJobStuckForGood = 15s;
@@ -117,8 +120,7 @@ bool Container::check_on_owner() {
   return !label_.is_job() || Cgroup::is_claimed(cgroup_.folder()) || end_orphaned_job();
 }
 
-// Returns false once the cgroup has been removed. A file that the job has left in swap keeps it, or
-// else whoever read the file would be charged.
+// Returns false once the cgroup has been removed.
 bool Container::end_orphaned_job() {
   if (cgroup_.signal_all(SIGKILL)) {
     if (!std::exchange(has_been_killed_, true)) {
@@ -127,7 +129,7 @@ bool Container::end_orphaned_job() {
     return true;
   }
   has_ended_ = true;
-  return cgroup_.has_pages_in_swap() || !cgroup_.remove(/*patience=*/0s);
+  return !ended_job_.clear_up(cgroup_, /*may_reclaim=*/options_.has_swap());
 }
 
 void Container::judge_being_stuck(const HostState& host) {
@@ -218,20 +220,21 @@ void Container::keep_holds(const HostState& host) {
   is_lifted_ = false;
   if (label_.resident != 0) {
     const uint64_t size = resident_size(host);
-    write_hold(label_.is_job() && cgroup_.version() == 2 ? limits::just_under(size) : size);
+    write_hold(label_.is_job() && cgroup_.version() == 2 ? limits::just_under(size) : size,
+               host.now);
   } else if (cgroup_.version() == 2) {
-    keep_margin();
+    keep_margin(host.now);
   }
 }
 
-void Container::keep_margin() {
+void Container::keep_margin(Instant now) {
   const uint64_t margin = limits::margin_under(limit_);
   if (writer_.is_busy() || (has_margin_ && high_ == margin)) {
     return;
   }
   has_margin_ = limits::is_high_ours(cgroup_.folder());
   if (has_margin_ && high_ != margin && limits::note_margin(cgroup_.folder(), margin)) {
-    write_hold(margin);
+    write_hold(margin, now);
   }
 }
 
@@ -251,18 +254,30 @@ void Container::keep_version1_settings() {
   }
 }
 
-// Cgroup v2 holds only the container's own threads to memory.high. If others, such as swapoff, have
-// taken it far past that, the same value is written again, which reclaims.
-void Container::write_hold(uint64_t bytes) {
+// Cgroup v2 holds only the container's own threads to memory.high, and only as they allocate. But
+// others, such as swapoff, can take it past that, and a reclaim can end while its writes are under
+// way. The same value is then written again, which reclaims.
+void Container::write_hold(uint64_t bytes, Instant now) {
   const uint64_t present = cgroup_.version() == 2 ? high_ : limit_;
+  if (charges_.resident <= bytes || writer_.is_busy()) {
+    excess_since_ = now;
+  }
   const bool is_overfilled = label_.resident != 0 && usage_.writeback == 0 &&
-                             charges_.resident > bytes + std::max(bytes / 32, 4 * kMiB);
+                             (charges_.resident > bytes + std::max(bytes / 32, 4 * kMiB) ||
+                              now - excess_since_ >= kSmallExcessMayLast);
   const bool is_needed =
       writer_.is_busy() ? bytes != wanted_hold_ : bytes != present || is_overfilled;
   if (is_needed && (bytes > present || options_.has_swap())) {
     wanted_hold_ = bytes;
+    excess_since_ = now;
     writer_.set(bytes, has_margin_ ? LimitWriter::Pace::kAtOnce : LimitWriter::Pace::kInSteps);
   }
+}
+
+// A margin that was written after its note had gone would pass for the owner's.
+void Container::drop_margin() {
+  writer_.stop();
+  limits::drop_margin(cgroup_.folder());
 }
 
 void Container::grant(uint64_t bytes) {

@@ -5,6 +5,7 @@
 #include "limits/label.h"
 #include "limits/meter.h"
 #include "limits/stuck_watch.h"
+#include "monitor/ended_job.h"
 #include "monitor/large_allocation.h"
 #include "monitor/limit_writer.h"
 #include "monitor/wait_watch.h"
@@ -44,6 +45,9 @@ class Container {
   // The most that it may hold of a local loan from now on.
   void grant(uint64_t bytes);
 
+  // Its last call.
+  void drop_margin();
+
   ContainerStatus status() const;
   policy::Pressure pressure() const { return pressure_; }
 
@@ -59,9 +63,9 @@ class Container {
   uint64_t resident_size(const HostState& host);
   void keep_holds(const HostState& host);
   void lift_holds(bool lifts_jobs_limit);
-  void keep_margin();
+  void keep_margin(Instant now);
   void keep_version1_settings();
-  void write_hold(uint64_t bytes);
+  void write_hold(uint64_t bytes, Instant now);
   void update_loan(const HostState& host);
   void update_figures(const HostState& host);
 
@@ -84,11 +88,13 @@ class Container {
 
   LimitWriter writer_;
   uint64_t wanted_hold_ = 0;
+  Instant excess_since_{};  // Over that hold, with no write of it.
   bool has_margin_ = false;
   bool is_lifted_ = false;
   std::optional<Instant> stuck_at_;  // Until its holds can come back.
   bool has_ended_ = false;           // Of a job whose `run` has gone.
   bool has_been_killed_ = false;
+  EndedJob ended_job_;
   limits::StuckWatch stuck_;
   WaitWatch waits_;
   LargeAllocation large_allocation_;

@@ -17,10 +17,12 @@ constexpr uint64_t kStatBlock = 512;
 
 bool LargeAllocation::is_under_way(const Cgroup& cgroup, const limits::Usage& usage, uint64_t large,
                                    Instant now) {
-  const int64_t growth = usage.unmapped_shared - unmapped_shared_;
+  const int64_t growth = std::min(usage.unmapped_shared - unmapped_shared_,
+                                  usage.unfaulted_shared - unfaulted_shared_);
   const bool has_grown = growth > static_cast<int64_t>(kMiB);
   if (has_grown || growth < 0) {
     unmapped_shared_ = usage.unmapped_shared;
+    unfaulted_shared_ = usage.unfaulted_shared;
   }
   if (has_grown) {
     grew_at_ = now;

@@ -23,9 +23,17 @@ constexpr uint64_t kStepOnVersion1 = 512 * kKiB;
 constexpr uint64_t kStepOnVersion2 = 4 * kMiB;
 constexpr uint64_t kGrowthDuringAWrite = 4 * kMiB;
 constexpr Duration kRestAfterRefusal = 5ms;
+constexpr Duration kTimeForAThreadToWrite = 100ms;
 
 const char* written_file_on(int cgroup_version) {
   return cgroup_version == 2 ? kMemoryHigh : kMemoryLimit;
+}
+
+void wait_briefly_while(const std::function<bool()>& condition) {
+  const Instant deadline = monotonic_now() + kTimeForAThreadToWrite;
+  while (condition() && monotonic_now() < deadline) {
+    std::this_thread::sleep_for(100us);
+  }
 }
 
 }  // namespace
@@ -80,7 +88,7 @@ LimitWriter::LimitWriter(const Cgroup& cgroup)
     : cgroup_(cgroup), shared_(new Shared{cgroup.path(), cgroup.id(), cgroup.version()}) {}
 
 LimitWriter::~LimitWriter() {
-  shared_->is_abandoned = true;
+  stop();
 }
 
 uint64_t LimitWriter::read() const {
@@ -95,20 +103,33 @@ void LimitWriter::set(uint64_t bytes, Pace pace) {
   shared_->pace = pace;
   shared_->wanted = bytes;
   const uint64_t usage = cgroup_.usage();
-  if (usage + kGrowthDuringAWrite <= bytes || (cgroup_.version() == 1 && bytes >= read())) {
+  const bool seems_to_fit = usage + kGrowthDuringAWrite <= bytes;
+  // The present value holds the cgroup back meanwhile, so this write does not reclaim.
+  if (bytes >= read() && (seems_to_fit || cgroup_.version() == 1)) {
     (void)write_limit(cgroup_.folder() / written_file_on(cgroup_.version()), bytes);
     return;
   }
+  const uint64_t sharing =
+      pace == Pace::kAtOnce ? 1 : minus_or_zero(usage, bytes) / kBytesForEachWriterThread + 1;
+  // One that is still reclaiming for an earlier value should not delay a value that needs none.
   const uint64_t threads =
-      pace == Pace::kAtOnce ? 1
-                            : std::min(minus_or_zero(usage, bytes) / kBytesForEachWriterThread + 1,
-                                       kMostWriterThreads);
+      std::min<uint64_t>(seems_to_fit ? shared_->threads + 1 : sharing, kMostWriterThreads);
   while (shared_->threads < threads) {
     ++shared_->threads;
     start_thread_that_may_wait_for_swap("limit-writer", [shared = shared_] {
       shared->lower();
       --shared->threads;
     });
+  }
+  if (seems_to_fit) {
+    wait_briefly_while([&] { return is_busy(); });
+  }
+}
+
+// The kernel stores a memory.high before it reclaims, so a write that waits changes nothing more.
+void LimitWriter::stop() {
+  if (!shared_->is_abandoned.exchange(true)) {
+    wait_briefly_while([&] { return is_busy() && read() != shared_->wanted; });
   }
 }
 

@@ -6,8 +6,8 @@
 
 namespace spillway::monitor {
 
-// Writes a cgroup's memory.high, or on cgroup v1 its limit, without waiting. To lower either, the
-// writer must reclaim, and may wait for swap for ever. So passing threads do that.
+// Writes a cgroup's memory.high, or on cgroup v1 its limit, and never waits for swap. Whoever
+// lowers either may have to reclaim, and wait for ever. So passing threads do that.
 // Calls must not overlap, and the cgroup must outlive this.
 class LimitWriter {
  public:
@@ -23,6 +23,10 @@ class LimitWriter {
 
   // The file comes to hold the last value that was set, and the cgroup to fit under it if it can.
   void set(uint64_t bytes, Pace pace);
+
+  // Ends the writing for good, and waits a moment for a write that has begun. The destructor does
+  // too.
+  void stop();
 
   // While it is, the file may hold an earlier value, or a step on the way.
   bool is_busy() const;

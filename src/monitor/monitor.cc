@@ -143,7 +143,7 @@ Status Monitor::take_up(const Path& cgroup) {
 
 Monitor::Containers::iterator Monitor::drop(Containers::iterator container) {
   const uint64_t id = container->first;
-  limits::drop_margin(container->second->cgroup().folder());
+  container->second->drop_margin();
   reported_loans_.erase(id);
   loop_.post([this, id] { on_loan_(id, "", std::nullopt); });
   return containers_.erase(container);

@@ -6,6 +6,7 @@
 //   grow MIB    maps and writes that much private memory
 //   share MIB   the same, shared
 //   memfd MIB   the same, in a memfd
+//   windows MIB fills a memfd of that size through one populated mapping of a MiB after another
 //   load MIB    reads that much into a new mapping, in one call, which must not come back short
 //   load-by-parts MIB   the same, 64 KiB at a time
 //   write       rewrites every page
@@ -92,6 +93,19 @@ void load(size_t bytes, size_t at_once) {
   SYS(close(zeros));
 }
 
+void fill_by_windows(size_t mib) {
+  constexpr size_t kWindow = kPagesPerMiB * kPage;
+  const int file = SYS(memfd_create("windows", 0));
+  SYS(ftruncate(file, static_cast<off_t>(mib * kWindow)));
+  for (size_t at = 0; at < mib * kWindow; at += kWindow) {
+    void* window = SYS(mmap(nullptr, kWindow, kReadWrite, MAP_SHARED | MAP_POPULATE, file,
+                            static_cast<off_t>(at)));
+    std::memset(window, 1, kWindow);
+    SYS(munmap(window, kWindow));
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+}
+
 std::string describe(const Pages& pages) {
   const auto* words = reinterpret_cast<const uint64_t*>(pages.at(0));
   const uint64_t sum = std::accumulate(words, words + pages.bytes() / sizeof sum, uint64_t{0});
@@ -131,6 +145,12 @@ std::string obey(const std::string& command, std::vector<Pages>& memory) {
     const int file = SYS(memfd_create("puppet", 0));
     SYS(ftruncate(file, static_cast<off_t>(mib * kPagesPerMiB * kPage)));
     memory.emplace_back(Pages::map(mib * kPagesPerMiB, MAP_SHARED, file)).write_all();
+    return "ok";
+  }
+  if (command == "windows") {
+    size_t mib = 0;
+    std::cin >> mib;
+    fill_by_windows(mib);
     return "ok";
   }
   if (command == "load" || command == "load-by-parts") {

@@ -46,7 +46,7 @@ ends_with() {
   exec 3>&-
   status=0
   wait "$job" || status=$?
-  [ $status = "$1" ] || fail "the status is $status"
+  [ $status = "$1" ] || fail "the status is $status, not $1"
 }
 
 # The lock stands for a slow host. Only the first container has to wait for swap to be turned on.
@@ -62,7 +62,7 @@ waits_for_swap_to_be_turned_on() {
 holds_the_limit_and_the_total() {
   start_run --memory 16M --total 32M
   perform "grow 18" "memfd 8" check write check
-  [ "$(cat "$cgroup/$peak_file")" -le $((16 * MIB)) ] || fail "its peak is $(cat "$cgroup/$peak_file")"
+  [ "$(cat "$cgroup/$peak_file")" -le $((16 * MIB)) ] || fail "its peak is $(cat "$cgroup/$peak_file"), not 16 MiB at most"
   send "grow 16"
   await has_answered
   sleep 1
@@ -128,6 +128,50 @@ outlives_the_hosts_swap() {
   spillway swap off
   perform check "grow 8"
   ends_with 0
+}
+
+# Bug 2038, on version 2. Only a thread of its own that allocates would make it page.
+comes_down_from_a_small_excess_while_idle() {
+  cgroup=$top/idle
+  mkdir $cgroup
+  echo $((96 * MIB)) >$cgroup/memory.max
+  # shellcheck disable=SC2016
+  start_puppet sh -c 'echo $$ >"$0/cgroup.procs" && exec "$@"' $cgroup
+  perform "memfd 32"
+  spillway attach --cgroup $cgroup --memory 24M 3>&- &
+  local attacher=$! part=0
+  is_down() { [ "$(cat $cgroup/memory.current)" -le $((24 * MIB)) ]; }
+  await is_down
+  signal_agent STOP
+  # What another process reads back is charged to the container. An unfinished reclaim may take it out again.
+  while [ "$(cat $cgroup/memory.current)" -lt $((25 * MIB)) ]; do
+    dd if=/proc/"$job"/fd/3 of=/dev/null bs=256k count=1 skip=$((part % 128)) 2>/dev/null
+    [ $((part += 1)) -lt 1024 ] || fail "reads do not take it past its size"
+  done
+  signal_agent CONT
+  await is_down
+  perform check
+  ends_with 0
+  wait $attacher
+}
+
+# Bug 2030. The file gains pages while its size and its times stand still, as in one large fallocate.
+holds_the_limit_while_it_fills_a_memfd_by_windows() {
+  start_run --memory 32M
+  perform "windows 64"
+  [ "$(cat "$cgroup/$peak_file")" -le $((40 * MIB)) ] || fail "its peak is $(cat "$cgroup/$peak_file"), not 40 MiB at most"
+  ends_with 0
+}
+
+# Bug 2200. The kernel removes no folder that something is mounted on.
+keeps_its_status_though_its_cgroup_stays() {
+  start_run --memory 16M
+  mkdir "$cgroup/covered"
+  mount -o bind "$cgroup/covered" "$cgroup/covered"
+  kill -KILL "$(cat "$cgroup/cgroup.procs")"
+  ends_with 137
+  umount "$cgroup/covered"
+  await "[ ! -d $cgroup ]"
 }
 
 lets_go() {

@@ -26,6 +26,8 @@ kill_victim() {
   xargs kill -9 "$pid" <"/proc/$pid/task/$pid/children"
 }
 
+kill_victims_run() { kill -9 "$(awk '/PPid/ {print $2}' "/proc/$(cat /tmp/victim/pid)/status")"; }
+
 # figures HOST NAME: each figure of that name in the host's status.
 figures() {
   SPILLWAY_AGENT=$1/agent.sock spillway status --json | sed -n "s/.*\"$2\": \([0-9]*\).*/\1/p"
@@ -135,11 +137,14 @@ remove_cgroup_while_writes_wait() {
   cgroup=$(find /sys/fs/cgroup -name 'memory.stat' -path '*/spillway-*')
   signal_donors STOP
   sleep 1
-  kill -9 "$(awk '/PPid/ {print $2}' "/proc/$(cat /tmp/victim/pid)/status")"
+  kill -STOP "$(cat /var/tmp/cluster/host0/agent.pid)"
+  kill_victims_run
+  kill -9 "$(cat /tmp/victim/pid)" || true
   killed=$(date +%s)
   sleep 0.5
   signal_donors CONT
-  await "[ ! -e $cgroup ]"
+  await "rmdir ${cgroup%/*}"
+  kill -CONT "$(cat /var/tmp/cluster/host0/agent.pid)"
   until [ "$(bytes_of_slots)" -le $SLOT_CACHES ]; do
     say "$(bytes_of_slots) bytes of slots are in use"
     [ $(($(date +%s) - killed)) -lt 30 ] || fail "the swap cache keeps the victim's pages"
@@ -147,8 +152,14 @@ remove_cgroup_while_writes_wait() {
   done
 }
 
-kill_while_writes_wait() {
+expect_no_dead_swap_cache() {
   local used
+  used=$(bytes_of_slots)
+  say "$used bytes of slots are in use"
+  [ "$used" -le $((SLOT_CACHES + 256 * 1024)) ] || fail "the swap cache keeps $used bytes of the victim's pages"
+}
+
+kill_while_writes_wait() {
   start_checker victim churn anonymous 24 contained victim
   signal_donors STOP
   sleep 1
@@ -157,9 +168,38 @@ kill_while_writes_wait() {
   signal_donors CONT
   finish_checker victim 137
   sleep 6
-  used=$(bytes_of_slots)
-  say "$used bytes of slots are in use"
-  [ "$used" -le $((SLOT_CACHES + 256 * 1024)) ] || fail "the swap cache keeps the victim's pages"
+  expect_no_dead_swap_cache
+}
+
+# Bug 1800. `run` finds the memory still there, and starts to write it out. Advice that waits has that effect.
+kill_while_its_memory_is_held() {
+  local pid server
+  start_checker victim churn memfd 20 contained victim
+  pid=$(cat /tmp/victim/pid) server=$(cat /run/spillway-swap/serving)
+  await "[ -s /tmp/victim/progress ]"
+  exec 3<"$(find "/proc/$pid/fd" -type l -exec stat -c %N {} + | awk -F "'" '/memfd/ {print $2}')"
+  kill -STOP "$pid"
+  await "grep -q '^Writeback: *0' /proc/meminfo"
+  kill -STOP "$server"
+  kill_victim
+  sleep 1
+  exec 3<&-
+  kill -CONT "$server"
+  finish_checker victim 137
+  await "! ls -d $top/spillway-[0-9]* >/dev/null"
+  expect_no_dead_swap_cache
+}
+
+# Bug 1800. The slots must be free when the cgroup has gone, since only a renewal could free them later.
+kill_its_run_while_writes_wait() {
+  start_checker victim churn anonymous 24 contained victim
+  signal_donors STOP
+  sleep 1
+  kill_victims_run
+  sleep 0.5
+  signal_donors CONT
+  await "! ls -d $top/spillway-[0-9]* >/dev/null"
+  expect_no_dead_swap_cache
 }
 
 page_hard_while_others_die() {

@@ -19,6 +19,13 @@ def test_a_job(kernel, transport, checks):
     assert run_checks("jobs.sh", checks, kernel, [transport], cluster=SWAP, processors=2) == 0
 
 
+def test_the_agent_keeps_resident_sizes_and_clears_up():
+    checks = """comes_down_from_a_small_excess_while_idle
+        holds_the_limit_while_it_fills_a_memfd_by_windows
+        keeps_its_status_though_its_cgroup_stays"""
+    assert run_checks("jobs.sh", checks, "6.12-generic", ["ublk"], cluster=SWAP, processors=2) == 0
+
+
 def test_a_job_starts_though_swap_is_slow_to_be_turned_on():
     assert run_checks("jobs.sh", "waits_for_swap_to_be_turned_on", "6.12", ["ublk"], cluster=SWAP, processors=2,
                       programs=["/usr/bin/flock"]) == 0

@@ -62,6 +62,12 @@ def test_pages_that_were_being_written_at_the_kill_give_up_their_slots(kernel):
 
 
 @on_one_kernel_unless_long
+@pytest.mark.parametrize("scene", ["kill_while_its_memory_is_held", "kill_its_run_while_writes_wait"])
+def test_a_jobs_cgroup_is_reclaimed_until_its_slots_are_free(kernel, scene):
+    assert run(kernel, scene, **ONE_PROCESSOR) == 0
+
+
+@on_one_kernel_unless_long
 def test_dead_pages_leave_where_the_kernel_cannot_be_swept(kernel):
     # It counts lines of the kernel's log, which NBD floods.
     assert run(kernel, "kill_one_of_two_without_a_sweep", processors=2, kernel_options="log_buf_len=16M") == 0

@@ -77,7 +77,7 @@ void Cgroup::remove_abandoned_siblings(std::string_view prefix) const {
     if (path != path_ && path.filename().native().starts_with(prefix) &&
         maker_has_had_its_chance(path, prefix) && !is_claimed(path)) {
       if (const auto sibling = open(path);
-          sibling && sibling->processes().empty() && !sibling->has_pages_in_swap()) {
+          sibling && sibling->processes().empty() && !sibling->holds_swap()) {
         (void)remove_cgroups(path);
       }
     }
@@ -202,6 +202,13 @@ bool Cgroup::has_pages_in_swap() const {
   const uint64_t charged = to_number(read_file(file).value_or(""));
   const uint64_t in_memory = version_ == 1 ? usage() : breakdown().swap_cache;
   return minus_or_zero(charged, in_memory) > kUncertainPerProcessor * ::get_nprocs();
+}
+
+bool Cgroup::has_unmapped_swap_cache() const {
+  constexpr uint64_t kUncertainPerProcessor = 64 * kPageSize;
+  const MemoryBreakdown memory = breakdown();
+  const uint64_t unmapped = minus_or_zero(memory.private_or_swap_cache(), memory.anonymous);
+  return std::min(unmapped, usage()) > kUncertainPerProcessor * ::get_nprocs();
 }
 
 std::optional<uint64_t> Cgroup::limit() const {

@@ -2,11 +2,13 @@
 
 #include <sys/types.h>
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/result.h"
+#include "base/size.h"
 #include "os/file.h"
 
 namespace spillway {
@@ -30,6 +32,12 @@ struct MemoryBreakdown {
   uint64_t name_caches = 0;   // Version 2 only: the kernel's caches, as of names and inodes.
   uint64_t kernel = 0;        // Version 2 only: all the kernel's memory, with those and sockets.
   uint64_t sockets = 0;       // Version 2 only.
+
+  // With the swap cache, mapped or not. Linux 6.1 has no count of that on version 1, but it is on
+  // the same lists as anonymous and shared memory.
+  uint64_t private_or_swap_cache() const {
+    return std::max(swap_cache, minus_or_zero(unlocked, shared));
+  }
 };
 
 // A cgroup of the memory controller, version 1 or 2, with everything beneath it. A handle only:
@@ -66,6 +74,11 @@ class Cgroup {
   MemoryBreakdown breakdown() const;
   // More than the kernel's counts can be off by. With no process left, they are of tmpfs files.
   bool has_pages_in_swap() const;
+  // Likewise. A page that was being written when it was freed stays there, and keeps its slot and
+  // its room on donors, until it is reclaimed. Nothing reclaims an empty cgroup unasked.
+  bool has_unmapped_swap_cache() const;
+  // Whether to remove it would leave slots that nobody can free, or that others are charged for.
+  bool holds_swap() const { return has_pages_in_swap() || has_unmapped_swap_cache(); }
   std::optional<uint64_t> limit() const;
   Status set_limit(uint64_t bytes) const;
 
