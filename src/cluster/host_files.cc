@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "base/text.h"
 #include "membership/serf.h"
 #include "os/system_random.h"
 
@@ -230,12 +231,19 @@ void remove_shared_tables(const Path& directory) {
 
 Result<std::vector<HostFiles>> find_hosts(const Path& directory) {
   std::vector<HostFiles> hosts;
-  while (::access(files_of(directory, hosts.size()).config().c_str(), F_OK) == 0) {
-    hosts.push_back(files_of(directory, hosts.size()));
-    TRY(check_is_ours(hosts.back().directory));
+  const Result<std::vector<Path>> entries = list_folder(directory);
+  for (const Path& entry : entries.value_or({})) {
+    const std::string name = entry.filename();
+    const auto number =
+        name.starts_with("host") ? parse_number<size_t>(name.substr(4)) : std::nullopt;
+    if (number && ::access(files_of(directory, *number).config().c_str(), F_OK) == 0) {
+      hosts.push_back(files_of(directory, *number));
+      TRY(check_is_ours(hosts.back().directory));
+    }
   }
   if (hosts.empty()) {
-    return errno_failure("no cluster in {}: host0/agent.toml", directory.string());
+    return error_from_errno(entries ? ENOENT : entries.error().code,
+                            fmt::format("no cluster in {}: host0/agent.toml", directory.string()));
   }
   return hosts;
 }

@@ -162,7 +162,14 @@ Status stop_cluster(const Path& directory) {
   raise_descriptor_limit();
   const Result<std::vector<HostFiles>> hosts = find_hosts(directory);
   const auto daemons = [&] {
-    return hosts ? running_daemons(*hosts) : find_orphaned_daemons(directory);
+    // A host's folder may have been deleted, and its pid file with it.
+    std::vector<pid_t> pids = find_orphaned_daemons(directory);
+    for (const pid_t pid : running_daemons(hosts.value_or({}))) {
+      if (std::ranges::count(pids, pid) == 0) {
+        pids.push_back(pid);
+      }
+    }
+    return pids;
   };
   if (!hosts && (hosts.error().code != ENOENT || daemons().empty())) {
     return hosts.error();

@@ -17,6 +17,10 @@ bool belongs_to_cluster(const Path& file, const Path& directory) {
 std::vector<pid_t> find_orphaned_daemons(const Path& directory) {
   std::vector<pid_t> found;
   for (const pid_t process : all_processes()) {
+    // To read the command line of a paged program could wait for its donors.
+    if (!read_file(proc_path(process, "comm")).value_or("").starts_with("spillway")) {
+      continue;
+    }
     const std::string command = read_file(proc_path(process, "cmdline")).value_or("");
     const std::vector<std::string_view> words = split(command, '\0');
     std::error_code gone;

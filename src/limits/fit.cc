@@ -19,13 +19,14 @@ std::string describe_if_full(const Path& path, uint64_t returning_bytes) {
   }
   const Usage usage = meter->usage();
   const uint64_t limit = cgroup->limit().value_or(Cgroup::kUnlimited);
-  if (usage.swapped == 0 || usage.needed <= limit + minus_or_zero(usage.swapped, returning_bytes)) {
+  const uint64_t needed = room_needed_by(*cgroup, usage);
+  if (usage.swapped == 0 || needed <= limit + minus_or_zero(usage.swapped, returning_bytes)) {
     return "";
   }
   return fmt::format(
       "the cgroup {} has {} in swap and a limit of {}: raise its {} above {}, or end its processes",
       path.string(), format_size(usage.swapped), format_size(limit),
-      cgroup->limit_file().filename().string(), format_size(usage.needed));
+      cgroup->limit_file().filename().string(), format_size(needed));
 }
 
 Status check_pages_fit(const std::vector<Path>& cgroups, uint64_t returning_bytes) {
@@ -39,6 +40,13 @@ Status check_pages_fit(const std::vector<Path>& cgroups, uint64_t returning_byte
 }
 
 }  // namespace
+
+// The pages of a file that is locked, or is in a ramfs, are on neither of the lists for files.
+uint64_t room_needed_by(const Cgroup& cgroup, const Usage& usage) {
+  const MemoryBreakdown parts = cgroup.breakdown();
+  return usage.needed +
+         std::min(parts.locked, minus_or_zero(parts.files, parts.shared + parts.page_cache));
+}
 
 Status check_pages_fit_their_cgroups() {
   const auto keeps_its_limit = [](const Path& cgroup) {

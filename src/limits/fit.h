@@ -2,13 +2,17 @@
 
 #include <cstdint>
 
-#include "base/result.h"
-#include "os/file.h"
+#include "container/cgroups/cgroup.h"
+#include "limits/usage.h"
 
 // Whether the pages that are in swap could come home. For those that do not fit their cgroup's
 // limit, swapoff kills the cgroup's processes, or fails with ENOMEM. The error names each such
 // cgroup, and the remedy.
 namespace spillway::limits {
+
+// What the cgroup would be charged with all its pages home, once the kernel had dropped all that it
+// can.
+uint64_t room_needed_by(const Cgroup& cgroup, const Usage& usage);
 
 // If all come home, after lift_all_holds().
 Status check_pages_fit_their_cgroups();

@@ -1,6 +1,7 @@
 #include "limits/opt_in.h"
 
 #include "container/cgroups/cgroup_files.h"
+#include "limits/fit.h"
 #include "limits/holds.h"
 #include "limits/meter.h"
 #include "limits/version1.h"
@@ -78,7 +79,7 @@ Status opt_out(const Cgroup& cgroup) {
     return {};
   }
   TRY_ASSIGN(const Meter meter, Meter::open(cgroup));
-  const uint64_t needed = meter.usage().needed;
+  const uint64_t needed = room_needed_by(cgroup, meter.usage());
   if (const uint64_t limit = cgroup.limit().value_or(Cgroup::kUnlimited); needed > limit) {
     return failure("it uses {}, which does not fit in its limit of {}; raise that first",
                    format_size(needed), format_size(limit));

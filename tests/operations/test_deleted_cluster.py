@@ -16,3 +16,16 @@ def test_a_cluster_whose_folder_was_deleted_can_be_stopped_and_no_other_with_it(
         shutil.move(aside, deleted.directory)
     assert all(state(agent) in (None, "Z") for agent in agents)
     assert other[0].status()
+
+
+def test_hosts_are_stopped_though_some_of_their_folders_were_deleted(start_cluster):
+    """Bug 2143."""
+    cluster = start_cluster(hosts=4, racks=4)
+    agents = [host.pid for host in cluster.hosts]
+    folder = cluster.directory / "host1"
+    aside = shutil.move(folder, f"{cluster.directory}.aside")
+    try:
+        spillway("cluster", "down", "--dir", cluster.directory)
+    finally:
+        shutil.move(aside, folder)
+    assert all(state(agent) in (None, "Z") for agent in agents)

@@ -14,23 +14,73 @@ expect_all_resident() {
   grep -q "every page is resident" /tmp/log || fail "attach says $(cat /tmp/log)"
 }
 
+# page_out_and_limit CGROUP MIB: no allocation meets the limit, so the kernel has no cause to kill.
+page_out_and_limit() {
+  await "echo 64M >$1/memory.reclaim; [ \$(cat $1/memory.current) -le $((($2 - 16) * MIB)) ]"
+  echo "$2M" >"$1/memory.max"
+}
+
+# expect_refusal REASON
+expect_refusal() {
+  kill "$attach"
+  await "grep -q 'let go\|letting go' /tmp/log"
+  grep "cannot let go.* $1" /tmp/log || fail "attach says $(cat /tmp/log)"
+}
+
 # Bug 2018.
 attach_heeds_the_limit_of_the_slice() {
   say "a slice's limit"
   mkdir "$top/slice"
   echo +memory >"$top/slice/cgroup.subtree_control"
-  echo 40M >"$top/slice/memory.max"
   cgroup=$top/slice/service
-  start_puppet in_closed_cgroup slice/service 24
-  start_attach --total 128M
-  perform "grow 48"
-  echo 96M >"$cgroup/memory.max"
-  kill "$attach"
-  await "grep -q 'let go\|letting go' /tmp/log"
-  grep "cannot let go.* $top/slice has" /tmp/log || fail "attach says $(cat /tmp/log)"
+  start_puppet in_closed_cgroup slice/service 96
+  start_attach --total 192M
+  perform "grow 40"
+  page_out_and_limit "$top/slice" 32
+  expect_refusal "$top/slice has"
   echo 96M >"$top/slice/memory.max"
   kill "$attach"
   expect_all_resident
+  perform check
+  ends_with 0
+}
+
+# Bug 2122.
+attach_heeds_an_inner_limit() {
+  say "an inner limit"
+  cgroup=$top/outer
+  mkdir "$cgroup"
+  echo +memory >"$cgroup/cgroup.subtree_control"
+  echo 128M >"$cgroup/memory.max"
+  echo 0 >"$cgroup/memory.swap.max"
+  start_puppet in_cgroup outer/step 64
+  start_attach --total 256M
+  perform "grow 40"
+  page_out_and_limit "$cgroup/step" 32
+  expect_refusal "$cgroup/step has"
+  echo 64M >"$cgroup/step/memory.max"
+  kill "$attach"
+  expect_all_resident
+  perform check
+  ends_with 0
+}
+
+# Bug 2120. Its heap alone would fit.
+a_locked_file_takes_room() {
+  say "a locked file"
+  cgroup=$top/locking
+  start_puppet in_closed_cgroup locking 128
+  start_attach --total 256M
+  in_cgroup locking unlimited sh -c 'dd if=/dev/zero of=/var/tmp/index bs=1M count=24 conv=fsync &&
+    exec lock_file /var/tmp/index /tmp/locked' 3>&- &
+  await "[ -e /tmp/locked ]"
+  perform "grow 40"
+  page_out_and_limit "$cgroup" 56
+  ! spillway swap off 2>/tmp/refusal || fail "the swap went off"
+  grep "$cgroup has" /tmp/refusal || fail "swap off says $(cat /tmp/refusal)"
+  expect_refusal "does not fit"
+  kill "$(pidof lock_file)"
+  echo 128M >"$cgroup/memory.max"
   perform check
   ends_with 0
 }
