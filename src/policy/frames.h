@@ -32,9 +32,10 @@ class Frames {
     return frames;
   }
 
-  // Anonymous or shared memory, as opposed to a cached file.
+  // Anonymous or shared memory, as opposed to a cached file or a hugetlb page.
   bool is_swappable(uint64_t frame) const {
-    return (word(flags_, frame) & (bit(KPF_ANON) | bit(KPF_SWAPBACKED))) != 0;
+    const uint64_t flags = word(flags_, frame);
+    return (flags & (bit(KPF_ANON) | bit(KPF_SWAPBACKED))) != 0 && (flags & bit(KPF_HUGE)) == 0;
   }
   bool is_in_huge_page(uint64_t frame) const { return (word(flags_, frame) & bit(KPF_THP)) != 0; }
   // Whether these mapped pages are all anonymous memory that can go to swap, are charged to that

@@ -1,5 +1,7 @@
 #include "policy/mappings.h"
 
+#include <sys/sysmacros.h>
+
 #include <fstream>
 #include <string>
 
@@ -9,19 +11,21 @@
 namespace spillway::policy {
 
 std::vector<Mapping> read_mappings(pid_t process, uintptr_t last) {
-  enum Column : uint8_t { kAddresses, kAccess, kOffset, kDevice, kInode };
+  enum Column : uint8_t { kAddresses, kAccess, kOffset, kDevice };
   std::vector<Mapping> mappings;
   std::ifstream maps(proc_path(process, "maps"));
   for (std::string line; std::getline(maps, line);) {
     const std::vector<std::string_view> columns = split(line, ' ');
     const uintptr_t start = to_number(line, 16);
-    if (start > last || columns.size() <= kInode) {
+    if (start > last || columns.size() <= kDevice) {
       break;
     }
-    const std::string_view end = columns[kAddresses].substr(line.find('-') + 1);
-    // The inode of System V memory is its id, which can be zero.
-    mappings.push_back({.range = {start, to_number(end, 16)},
-                        .has_file = columns[kDevice] != "00:00" || columns[kInode] != "0"});
+    const auto second_number = [](std::string_view pair) {
+      return to_number(pair.substr(pair.find_first_of("-:") + 1), 16);
+    };
+    mappings.push_back(
+        {.range = {start, second_number(columns[kAddresses])},
+         .device = makedev(to_number(columns[kDevice], 16), second_number(columns[kDevice]))});
   }
   return mappings;
 }

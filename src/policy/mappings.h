@@ -13,7 +13,9 @@ namespace spillway::policy {
 // does: where there is a file, MADV_WILLNEED and MADV_COLLAPSE act on that file.
 struct Mapping {
   Range range;
-  bool has_file = true;  // So has shared memory of every kind.
+  dev_t device = 0;  // Of its file, if any. Shared memory of every kind has one.
+
+  bool has_file() const { return device != 0; }
 };
 
 // Those that begin at or under `last`, in order. None if the process has ended. It waits while the

@@ -124,6 +124,7 @@ Result<SlotSet> AreaTables::free_in_cluster(uint64_t cluster) {
     free &= zero_entries<uint8_t>(entries);
   }
   if (table != 0) {
+    TRY(slots_in_use());  // After a swapoff that address would have come from freed memory.
     TRY_ASSIGN(const auto entries, memory_->read(table, slots * sizeof(uint64_t)));
     free &= zero_entries<uint64_t>(entries);
   }

@@ -159,6 +159,18 @@ TEST_P(AreaTablesTest, AnAreaThatIsTurnedOffDuringAReadingHasNoFreeSlots) {
   EXPECT_FALSE(reader->slots_in_use());
 }
 
+TEST_P(AreaTablesTest, NoAddressInTheClustersOfAnAreaThatIsOffIsFollowed) {
+  const auto reader = *find();
+  kernel->before_read = [this](const void* address) {
+    EXPECT_NE(address, kernel->tables.data());
+    if (address == kernel->clusters.data()) {
+      kernel->area.swap_file = nullptr;
+    }
+    return Status();
+  };
+  EXPECT_FALSE(reader->free_slots(0));
+}
+
 TEST_P(AreaTablesTest, AFailedCopyIsAnError) {
   const auto reader = *find();
   when_entries_are_read([] {}, failure("planted"));

@@ -11,7 +11,9 @@
 namespace spillway::policy {
 
 // The regions of a real container. It leaves out cached files, memory that is charged to anyone
-// else, and that of inner cgroups whose owners protect it from reclaim. No call waits for swap.
+// else, and that of inner cgroups whose owners protect it from reclaim. The container is charged
+// for a page table or a huge page of each region that is listed, which bounds the records that are
+// kept of them. No call waits for swap.
 class CgroupRegions : public RegionSource {
  public:
   CgroupRegions(const Cgroup& cgroup, PageTables& tables, const Frames& frames)
@@ -28,6 +30,7 @@ class CgroupRegions : public RegionSource {
   };
 
   void find_members();
+  bool is_ours(uint64_t frame) const;
 
   const Cgroup& cgroup_;
   PageTables& tables_;

@@ -41,12 +41,16 @@ bool has_own_frames(const Pagemap::Entries& entries, ino_t cgroup) {
   if (!frames || cgroup == 0) {
     return false;
   }
-  for (size_t first = 0, end = 1; end <= entries.size(); ++end) {
-    const uint64_t frame = entries[first] & Pagemap::kFrame;
-    if (end < entries.size() && (entries[end] & Pagemap::kFrame) == frame + (end - first)) {
+  // Each run of adjacent frames takes two calls.
+  Pagemap::Entries numbers{};
+  std::ranges::transform(entries, numbers.begin(),
+                         [](uint64_t entry) { return entry & Pagemap::kFrame; });
+  std::ranges::sort(numbers);
+  for (size_t first = 0, end = 1; end <= numbers.size(); ++end) {
+    if (end < numbers.size() && numbers[end] == numbers[end - 1] + 1) {
       continue;
     }
-    if (!frames->are_private_to(cgroup, frame, end - first)) {
+    if (!frames->are_private_to(cgroup, numbers[first], end - first)) {
       return false;
     }
     first = end;
@@ -59,7 +63,7 @@ bool has_own_frames(const Pagemap::Entries& entries, ino_t cgroup) {
 // The pages are looked at last, since they change the soonest.
 bool is_own_memory(RegionId region) {
   const std::vector<Mapping> mappings = read_mappings(region.process, region.start);
-  if (mappings.empty() || mappings.back().has_file ||
+  if (mappings.empty() || mappings.back().has_file() ||
       !mappings.back().range.covers(Range::of_pages(region.start, kRegionPages))) {
     return false;
   }

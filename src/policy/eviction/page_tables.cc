@@ -21,8 +21,17 @@ constexpr uint64_t kEntryAddress = low_bits(52) & ~low_bits(12);
 constexpr unsigned kBitsPerLevel = 9;
 constexpr uint64_t kMostPhysicalGiB = 64 * 1024;
 
+constexpr const char* kPhysicalAddresses = "/proc/iomem";
+constexpr Duration kRamKeptFor = 10s;
+
 constexpr uint64_t bytes_per_entry(unsigned level) {
   return kPageSize << level * kBitsPerLevel;
+}
+
+// Zero unless the directory entry maps a huge page.
+uint64_t huge_frame_in(uint64_t entry) {
+  const bool is_huge = (entry & (kEntryPresent | kEntryHuge)) == (kEntryPresent | kEntryHuge);
+  return is_huge ? round_down(entry & kEntryAddress, kRegionBytes) / kPageSize : 0;
 }
 
 // The offsets of the pointers that lead from a thread, through its open /proc/PID/pagemap, to that
@@ -62,11 +71,19 @@ Result<uint64_t> find_own_task() {
 }  // namespace
 
 Result<PageTables> PageTables::open() {
+  TRY_ASSIGN(auto memory, sweep::KernelMemory::open());
+  return open(std::move(memory));
+}
+
+Result<PageTables> PageTables::open(std::shared_ptr<sweep::KernelMemory> memory) {
   if (!way_to_root()) {
     return way_to_root().error();
   }
   PageTables tables;
-  TRY_ASSIGN(tables.memory_, sweep::KernelMemory::open());
+  tables.memory_ = std::move(memory);
+  TRY_ASSIGN(const std::string iomem, read_file(kPhysicalAddresses));
+  tables.ram_ = SystemRam(iomem);
+  tables.ram_read_at_ = monotonic_now();
   TRY_ASSIGN(tables.own_task_, find_own_task());
   tables.top_level_ = kUserAddresses.end > bytes_per_entry(4) ? 4 : 3;
   TRY(tables.find_direct_map());
@@ -81,6 +98,9 @@ Status PageTables::find_direct_map() {
   const uint64_t expected = (own.entry(address) & Pagemap::kFrame) * kPageSize;
   for (uint64_t gib = 0; gib < kMostPhysicalGiB && root != 0 && expected != 0; ++gib) {
     direct_map_ = round_down(root, kGiB) - gib * kGiB;
+    if (!is_ram(root - direct_map_)) {
+      continue;
+    }
     for (uint64_t level = top_level_, table = root; table != 0; --level) {
       const uint64_t index = address / bytes_per_entry(level) % kRegionPages;
       const uint64_t entry = word_at(table + index * sizeof entry);
@@ -113,15 +133,40 @@ uint64_t PageTables::root_of(const Pagemap& process) {
     return 0;
   }
   const WayToRoot& way = *way_to_root();
-  const uint64_t files = word_at(word_at(word_at(own_task_ + way.files) + way.fdt) + way.fd);
-  const uint64_t file = word_at(files + sizeof(uint64_t) * process.file().get());
-  return word_at(word_at(file + way.private_data) + way.pgd);
+  // Another thread may replace the table of descriptors by a larger one, and free it. What was read
+  // from it is followed only if it is still in use afterwards.
+  const uint64_t place_of_table = word_at(own_task_ + way.files) + way.fdt;
+  for (uint64_t table = 0; (table = word_at(place_of_table)) != 0;) {
+    const auto unless_replaced = [&](uint64_t word) {
+      return word_at(place_of_table) == table ? word : 0;
+    };
+    const uint64_t files = unless_replaced(word_at(table + way.fd));
+    const uint64_t file = unless_replaced(word_at(files + sizeof(uint64_t) * process.file().get()));
+    if (unless_replaced(table) != 0) {
+      return word_at(word_at(file + way.private_data) + way.pgd);
+    }
+  }
+  return 0;
+}
+
+// Memory can be added to a running host, so an unknown address has the list read anew.
+bool PageTables::is_ram(uint64_t physical_address) {
+  if (ram_.has_page(physical_address)) {
+    return true;
+  }
+  if (const Instant now = monotonic_now(); now - ram_read_at_ >= kRamKeptFor) {
+    ram_read_at_ = now;
+    if (const Result<std::string> iomem = read_file(kPhysicalAddresses)) {
+      ram_ = SystemRam(*iomem);
+    }
+  }
+  return ram_.has_page(physical_address);
 }
 
 // Zero unless the entry leads to a table.
-uint64_t PageTables::table_under(uint64_t entry) const {
+uint64_t PageTables::table_under(uint64_t entry) {
   const bool is_table = (entry & (kEntryPresent | kEntryHuge)) == kEntryPresent;
-  return is_table ? direct_map_ + (entry & kEntryAddress) : 0;
+  return is_table && is_ram(entry & kEntryAddress) ? direct_map_ + (entry & kEntryAddress) : 0;
 }
 
 std::vector<PageTables::Slot> PageTables::list(const Pagemap& process) {
@@ -144,7 +189,7 @@ void PageTables::list_under(uint64_t table, unsigned level, uintptr_t start,
     if (level > 1) {
       list_under(table_under(entries[index]), level - 1, address, slots);
     } else if ((entries[index] & kEntryPresent) != 0) {
-      slots.push_back({address, table + index * sizeof(uint64_t)});
+      slots.push_back({address, table + index * sizeof(uint64_t), huge_frame_in(entries[index])});
     }
   }
 }
@@ -154,12 +199,12 @@ PageTables::Contents PageTables::read(const Slot& slot) {
   RegionSample& sample = found.sample;
   const uint64_t top = word_at(slot.entry_address);
   const auto all_if = [top](uint64_t flag) -> uint16_t { return (top & flag) != 0 ? 0xffff : 0; };
-  if ((top & (kEntryPresent | kEntryHuge)) == (kEntryPresent | kEntryHuge)) {
+  if (const uint64_t huge_frame = huge_frame_in(top)) {
     sample.is_huge = true;
     sample.present.fill(all_if(kEntryPresent));
     sample.dirty.fill(all_if(kEntryDirty));
     sample.accessed.fill(all_if(kEntryAccessed));
-    found.first_frame = round_down(top & kEntryAddress, kRegionBytes) / kPageSize;
+    found.first_frame = huge_frame;
   } else if (const uint64_t table = table_under(top)) {
     const Table entries = table_at(table);
     for (size_t page = kRegionPages; page-- > 0;) {

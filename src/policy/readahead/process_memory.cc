@@ -1,10 +1,10 @@
 #include "policy/readahead/process_memory.h"
 
 #include "base/bits.h"
-#include "base/text.h"
 #include "container/advice.h"
 #include "os/pidfd.h"
 #include "policy/pagemap.h"
+#include "policy/readahead/memory_nodes.h"
 #include "policy/readahead/queue_room.h"
 
 namespace spillway::policy {
@@ -31,11 +31,17 @@ size_t count_pages_at_once(std::span<const uint64_t> entries, bool is_merged) {
   return entries.size();
 }
 
-void read_from_swap(pid_t process, Range range) {
+void read_from_swap(pid_t process, Range range, bool is_shared_memory) {
   thread_local QueueRoom room;
   const Result<Fd> handle = open_pidfd(process);
   const auto entries = Pagemap(process).entries_from<kFetchedAtOnce / kPageSize>(range.start);
   std::span<const uint64_t> left = std::span(entries).first(range.pages());
+  // A file may have been mapped there since, and then has no entry of swap.
+  const auto is_swapped = [](uint64_t entry) { return (entry & Pagemap::kSwapped) != 0; };
+  if (!(is_shared_memory || std::ranges::any_of(left, is_swapped)) ||
+      !allocate_on_nodes_of(process)) {
+    return;
+  }
   while (handle && !left.empty() && room.await()) {
     const size_t pages = count_pages_at_once(left, room.merges());
     advise(*handle, Range::of_pages(range.end - left.size() * kPageSize, pages), MADV_WILLNEED);
@@ -52,24 +58,37 @@ ProcessMemory::ProcessMemory(Path cgroup, AdviceQueue& fetches)
 // that is not mapped is taken to be.
 RegionPages ProcessMemory::swapped_pages(const Fault& near, uintptr_t region_start) {
   const Pagemap pagemap(near.process);
-  const Pagemap::Entries entries = pagemap.region(region_start);
-  if ((pagemap.entry(near.address) & Pagemap::kFileOrShared) == 0) {
-    return Pagemap::pages_with(entries, Pagemap::kSwapped);
+  const FetchableRanges::Found fetchable = fetchable_.find(
+      near.process, pagemap, near.address, Range::of_pages(region_start, kRegionPages));
+  if (fetchable.ranges.empty()) {
+    return {};
   }
-  RegionPages unmapped = Pagemap::pages_with(entries, Pagemap::kPresent);
-  std::ranges::transform(unmapped, unmapped.begin(), std::bit_not());
-  return unmapped;
+  const Pagemap::Entries entries = pagemap.region(region_start);
+  RegionPages swapped{};
+  for (const Range range : fetchable.ranges) {
+    const size_t first = (range.start - region_start) / kPageSize;
+    for (size_t page = first; page < first + range.pages(); ++page) {
+      const bool is_swapped = fetchable.is_shared_memory ? (entries[page] & Pagemap::kPresent) == 0
+                                                         : (entries[page] & Pagemap::kSwapped) != 0;
+      swapped[page / kChunkPages] |= is_swapped ? bit(page % kChunkPages) : 0;
+    }
+  }
+  return swapped;
 }
 
 void ProcessMemory::fetch(pid_t process, Range range, uintptr_t fault) {
+  const FetchableRanges::Found fetchable = fetchable_.find(process, Pagemap(process), fault, range);
   const Instant now = monotonic_now();
-  for (uintptr_t start = range.start; start < range.end; start += kFetchedAtOnce) {
-    const Range between{std::min(start, fault), std::max(start, fault)};
-    const Range piece = range & Range{start, start + kFetchedAtOnce};
-    fetches_.add(now + static_cast<int64_t>(between.pages()) * kTimeToUseAPage,
-                 [limit = limit_, process, piece] {
-                   limit->within_room(piece.bytes(), [&] { read_from_swap(process, piece); });
-                 });
+  for (const Range part : fetchable.ranges) {
+    for (uintptr_t start = part.start; start < part.end; start += kFetchedAtOnce) {
+      const Range between{std::min(start, fault), std::max(start, fault)};
+      const Range piece = part & Range{start, start + kFetchedAtOnce};
+      fetches_.add(now + static_cast<int64_t>(between.pages()) * kTimeToUseAPage,
+                   [limit = limit_, process, piece, is_shared = fetchable.is_shared_memory] {
+                     limit->within_room(piece.bytes(),
+                                        [&] { read_from_swap(process, piece, is_shared); });
+                   });
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "os/file.h"
 #include "policy/advice_queue.h"
+#include "policy/readahead/fetchable_ranges.h"
 #include "policy/readahead/memory.h"
 #include "policy/soft_limit.h"
 
@@ -17,7 +18,7 @@ class ProcessMemory : public Memory {
 
   void follow(const Pressure& pressure) { limit_->follow(pressure); }
 
-  // It waits while the process changes its mappings.
+  // These two wait while the process changes its mappings.
   RegionPages swapped_pages(const Fault& near, uintptr_t region_start) override;
   void fetch(pid_t process, Range range, uintptr_t fault) override;
   void give_up(const FetchedPages& fetched) override;
@@ -25,6 +26,7 @@ class ProcessMemory : public Memory {
  private:
   const std::shared_ptr<SoftLimit> limit_;  // The fetches may outlive this object.
   AdviceQueue& fetches_;
+  FetchableRanges fetchable_;
 };
 
 }  // namespace spillway::policy

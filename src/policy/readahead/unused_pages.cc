@@ -7,6 +7,7 @@
 #include "container/advice.h"
 #include "os/pidfd.h"
 #include "policy/pagemap.h"
+#include "policy/readahead/memory_nodes.h"
 
 namespace spillway::policy {
 namespace {
@@ -43,6 +44,9 @@ class Mapper {
 }  // namespace
 
 void map_unused(const FetchedPages& fetched) {
+  if (!allocate_on_nodes_of(fetched.process)) {
+    return;
+  }
   const Pagemap::Entries entries = Pagemap(fetched.process).region(fetched.region_start);
   const RegionPages swapped = Pagemap::pages_with(entries, Pagemap::kSwapped);
   const ChunkSet present = chunks_with(Pagemap::pages_with(entries, Pagemap::kPresent));
