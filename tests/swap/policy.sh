@@ -37,3 +37,40 @@ policy_obeys_never() {
   spillway doctor | grep "no pages are joined.*huge pages are off" || fail "doctor does not say why no pages are joined"
   [ "$(joins)" = "$before" ] || fail "$(($(joins) - before)) regions were joined, though huge pages are off"
 }
+
+# try_habits NAME: each has a container of its own, and leaves its charge in /tmp/NAME-HABIT.
+try_habits() {
+  local habit container
+  for habit in $(paged_habits); do
+    container="$1-$habit"
+    in_closed_cgroup service unlimited dd if=/dev/zero of=/dev/shm/template bs=1M count=32 2>/dev/null
+    mkdir "${top:?}/$container"
+    echo 80M >"$top/$container/memory.max"
+    echo 400M >"$top/$container/memory.swap.max"
+    [ "$1" = plain ] || await "! grep -q max $top/$container/memory.high"
+    in_cgroup "$container" 80 paged_habits "$habit" >"/tmp/$container" || fail "$habit failed under $1 swap"
+    rm /dev/shm/template
+  done
+}
+
+habits_fare_as_under_plain_swap() {
+  local habit plain paged before
+  echo madvise >/sys/kernel/mm/transparent_hugepage/enabled
+  echo n >/sys/kernel/mm/lru_gen/enabled
+  fallocate -l 400M /swap
+  mkswap /swap >/dev/null
+  swapon /swap
+  try_habits plain
+  swapoff /swap
+  start_lone_host
+  before=$(joins)
+  try_habits spillway
+  say "$(($(joins) - before)) regions were joined"
+  for habit in $(paged_habits); do
+    plain=$(cat "/tmp/plain-$habit") paged=$(cat "/tmp/spillway-$habit")
+    say "$habit is charged $plain MiB under plain swap, and $paged under the policy"
+    [ "$paged" -le $((plain + 6)) ] || touch /tmp/overcharged
+  done
+  [ ! -e /tmp/overcharged ] || fail "the policy has raised a charge"
+  [ $(($(joins) - before)) -ge 8 ] || fail "too few joins to show anything"
+}

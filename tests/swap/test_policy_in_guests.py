@@ -27,3 +27,9 @@ def test_the_policy_chooses_what_leaves(kernel, levels):
     assert run_checks("real_host.sh", commands, kernel, ["ublk"], programs=[PUPPET], cluster=None,
                       seconds=600, memory="1500M", processors=1, instruction_ns=1,
                       processor=f"{PROCESSOR},la57={'on' if levels == 5 else 'off'}") == 0
+
+
+def test_programs_keep_the_bytes_charge_and_results_that_they_have_under_plain_swap():
+    commands = (HERE / "policy.sh").read_text() + "habits_fare_as_under_plain_swap\n"
+    assert run_checks("real_host.sh", commands, "6.12", ["ublk"], cluster=None, seconds=600, memory="1500M",
+                      processors=1, instruction_ns=1) == 0

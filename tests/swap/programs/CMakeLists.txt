@@ -48,3 +48,9 @@ target_link_libraries(page_out PRIVATE program_kit)
 
 add_executable(join_rules join_rules.cc)
 target_link_libraries(join_rules PRIVATE program_kit spillway_policy)
+
+add_executable(advice_rules advice_rules.cc)
+target_link_libraries(advice_rules PRIVATE program_kit spillway_policy)
+
+add_executable(paged_habits paged_habits.cc)
+target_link_libraries(paged_habits PRIVATE program_kit spillway_policy)

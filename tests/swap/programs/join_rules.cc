@@ -1,6 +1,5 @@
-// join_rules CHECK: tries one of the policy's rules for joins on this process's own memory. It
-// needs root, huge pages at `madvise`, swap on a block device, and a cgroup of version 2 beside
-// /other.
+// join_rules [CHECK]: tries one of the policy's rules for joins on this process's own memory.
+// test_policy_rules.py prepares the host.
 
 #include <fcntl.h>
 #include <sys/prctl.h>
@@ -8,15 +7,12 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <map>
 
-#include "kit/expect.h"
-#include "kit/pages.h"
 #include "os/pidfd.h"
 #include "policy/eviction/join_gate.h"
 #include "policy/eviction/joining.h"
 #include "policy/frames.h"
-#include "policy/pagemap.h"
+#include "policy_checks.h"
 
 namespace {
 
@@ -27,18 +23,13 @@ using namespace spillway::policy;
 bool forgets_writes = false;
 
 Pages map_region(int file = -1) {
-  const Pages room = Pages::map(2 * kRegionPages);
-  auto* const start =
-      reinterpret_cast<void*>(round_up(reinterpret_cast<uintptr_t>(room.at(0)), kRegionBytes));
-  SYS(mmap(start, kRegionBytes, kReadWrite, MAP_FIXED | (file < 0 ? kPrivate : MAP_PRIVATE), file,
-           0));
-  Pages region(start, kRegionPages);
+  Pages region = map_regions(1, file < 0 ? kPrivate : MAP_PRIVATE, file);
   region.write_all();
   return region;
 }
 
 RegionId id_of(const Pages& region) {
-  return {getpid(), reinterpret_cast<uintptr_t>(region.at(0))};
+  return {getpid(), address_of(region)};
 }
 
 uint64_t try_to_join(const Pages& region, const Pressure& pressure = {}) {
@@ -142,7 +133,7 @@ void it_is_locked() {
 
 void another_cgroup_is_charged() {
   const Pages region = map_region();
-  EXPECT(write_file("/sys/fs/cgroup/other/cgroup.procs", "0"), "it cannot change its cgroup");
+  move_to_cgroup("other");
   expect_refusal(region);
 }
 
@@ -183,27 +174,5 @@ extern "C" int mprotect(void* addr, size_t len, int prot) noexcept {
 }
 
 int main(int count, char** words) {
-#define NAMED(check) \
-  { #check, check }
-  const std::map<std::string_view, void (*)()> checks{NAMED(own_pages_are_joined_and_split),
-                                                      NAMED(a_page_that_comes_back_is_split),
-                                                      NAMED(rewritten_pages_from_swap_are_joined),
-                                                      NAMED(a_fork_shares),
-                                                      NAMED(a_fork_shares_through_swap),
-                                                      NAMED(a_part_is_given_back),
-                                                      NAMED(a_file_is_beneath),
-                                                      NAMED(it_is_locked),
-                                                      NAMED(another_cgroup_is_charged),
-                                                      NAMED(no_room_can_be_made),
-                                                      NAMED(huge_pages_are_off),
-                                                      NAMED(the_kernel_forgets_writes),
-                                                      NAMED(the_kernel_cannot_be_tested)};
-  if (count == 1) {
-    for (const auto& [name, check] : checks) {
-      fmt::print("{}\n", name);
-    }
-    return 0;
-  }
-  EXPECT(checks.contains(words[1]), "usage: join_rules [CHECK]");
-  checks.at(words[1])();
+  run_named({words, static_cast<size_t>(count)}, {NAMED(own_pages_are_joined_and_split), NAMED(a_page_that_comes_back_is_split), NAMED(rewritten_pages_from_swap_are_joined), NAMED(a_fork_shares), NAMED(a_fork_shares_through_swap), NAMED(a_part_is_given_back), NAMED(a_file_is_beneath), NAMED(it_is_locked), NAMED(another_cgroup_is_charged), NAMED(no_room_can_be_made), NAMED(huge_pages_are_off), NAMED(the_kernel_forgets_writes), NAMED(the_kernel_cannot_be_tested)});
 }
