@@ -1,23 +1,26 @@
 # shellcheck shell=dash
 # The policy on the kernels that users have. It follows guest.sh and real_host.sh.
 
-# grow_slowly MIB: in steps that an emulated agent can follow, and then checks every page.
+joins() { sed -n 's/^thp_collapse_alloc //p' /proc/vmstat; }
+
+# grow_slowly MIB JOINS: in steps that an emulated agent can follow, and then checks every page. How much that agent
+# leaves to the kernel depends on the machine, so the job goes on, up to four times as far, until that many joins.
 grow_slowly() {
-  for _ in $(seq 1 $(($1 / 4))); do
+  local grown=0 wanted=$(($(joins) + $2))
+  while [ $grown -lt "$1" ] || { [ "$(joins)" -lt $wanted ] && [ $grown -lt $((4 * $1)) ]; }; do
     echo "grow 4"
-    usleep 200000
+    usleep $((grown < $1 ? 200000 : 600000))
+    grown=$((grown + 4))
   done
   echo check
 }
-
-joins() { sed -n 's/^thp_collapse_alloc //p' /proc/vmstat; }
 
 # page_a_job MGLRU HUGE_PAGES: sets `huge` to the MiB that left as huge pages.
 page_a_job() {
   echo "$1" >/sys/kernel/mm/lru_gen/enabled
   echo "$2" >/sys/kernel/mm/transparent_hugepage/enabled
   : >/var/tmp/host/agent.log
-  grow_slowly 144 | spillway run --memory 96M -- puppet >/dev/null || fail "the job failed"
+  grow_slowly 144 "$([ "$2" = madvise ] && echo 6 || echo 0)" | spillway run --memory 96M -- puppet >/dev/null || fail "the job failed"
   await "grep 'the policy paged out' /var/tmp/host/agent.log"
   huge=$(sed -n 's/.*the policy paged out \([0-9]*\) MiB of huge.*/\1/p' /var/tmp/host/agent.log)
 }

@@ -22,11 +22,9 @@ stop_host
 
 @pytest.mark.parametrize("kernel, levels", [("6.12", 4), ("7.x", 5)])
 def test_the_policy_chooses_what_leaves(kernel, levels):
-    """The guest counts time by instructions, so the agent keeps up with the job however busy the machine is."""
-    commands = (HERE / "policy.sh").read_text() + SCENE.format(la57=1 if levels == 5 else 0)
+    commands = (HERE / "policy.sh").read_text() + SCENE.format(la57=2 if levels == 5 else 0)
     assert run_checks("real_host.sh", commands, kernel, ["ublk"], programs=[PUPPET], cluster=None,
-                      seconds=600, memory="1500M", processors=1, instruction_ns=1,
-                      processor=f"{PROCESSOR},la57={'on' if levels == 5 else 'off'}") == 0
+                      seconds=600, memory="1500M", processors=2, processor=f"{PROCESSOR},la57={'on' if levels == 5 else 'off'}") == 0
 
 
 def test_programs_keep_the_bytes_charge_and_results_that_they_have_under_plain_swap():

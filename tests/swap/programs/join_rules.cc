@@ -174,5 +174,11 @@ extern "C" int mprotect(void* addr, size_t len, int prot) noexcept {
 }
 
 int main(int count, char** words) {
-  run_named({words, static_cast<size_t>(count)}, {NAMED(own_pages_are_joined_and_split), NAMED(a_page_that_comes_back_is_split), NAMED(rewritten_pages_from_swap_are_joined), NAMED(a_fork_shares), NAMED(a_fork_shares_through_swap), NAMED(a_part_is_given_back), NAMED(a_file_is_beneath), NAMED(it_is_locked), NAMED(another_cgroup_is_charged), NAMED(no_room_can_be_made), NAMED(huge_pages_are_off), NAMED(the_kernel_forgets_writes), NAMED(the_kernel_cannot_be_tested)});
+  run_named({words, static_cast<size_t>(count)},
+            {NAMED(own_pages_are_joined_and_split), NAMED(a_page_that_comes_back_is_split),
+             NAMED(rewritten_pages_from_swap_are_joined), NAMED(a_fork_shares),
+             NAMED(a_fork_shares_through_swap), NAMED(a_part_is_given_back),
+             NAMED(a_file_is_beneath), NAMED(it_is_locked), NAMED(another_cgroup_is_charged),
+             NAMED(no_room_can_be_made), NAMED(huge_pages_are_off),
+             NAMED(the_kernel_forgets_writes), NAMED(the_kernel_cannot_be_tested)});
 }
