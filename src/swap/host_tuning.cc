@@ -34,17 +34,27 @@ void allow_huge_pages(uint64_t size) {
   }
 }
 
+// Only its shrinker moves a container's cold pages on from zswap. Without one they would fill the
+// container's limit, and the kernel would kill it with all its allowance unused.
+void tune_zswap(bool is_wanted) {
+  const Path zswap = "/sys/module/zswap/parameters";
+  if (is_wanted) {
+    tune(zswap / "shrinker_enabled", "Y");
+  }
+  const bool is_safe = read_kernel_setting(zswap / "shrinker_enabled") == "Y";
+  if (is_wanted && !is_safe) {
+    spdlog::warn("going without `compressed_tier`, which needs zswap's shrinker, of Linux 6.8");
+  }
+  tune(zswap / "enabled", is_wanted && is_safe ? "Y" : "N");
+}
+
 }  // namespace
 
 void tune_host(const Settings& settings) {
   allow_huge_pages(settings.huge_page_size);
   // MGLRU can give up on a cgroup, and kill, before it has swapped anything. See journal/gate.md.
   tune("/sys/kernel/mm/lru_gen/enabled", "0x0000");
-  const Path zswap = "/sys/module/zswap/parameters";
-  tune(zswap / "enabled", settings.compressed_tier ? "Y" : "N");
-  if (settings.compressed_tier) {
-    tune(zswap / "shrinker_enabled", "Y");  // Or cold pages would stay in the container's limit.
-  }
+  tune_zswap(settings.compressed_tier);
 }
 
 bool lacks_swappiness() {

@@ -120,7 +120,7 @@ def boot(kernel, disk, init, seconds, memory="2G", kernel_options="", processor=
 
 def run_in_vm(script, programs=(), seconds=240, *, kernel="6.12", kernel_options="", modules=(),
               loadable_modules=(), memory="2G", processor=PROCESSOR, processors=None, cgroup=2, cluster=(),
-              ports=None, cable=None, instruction_ns=None):
+              ports=None, cable=None, numa_nodes=(), instruction_ns=None):
     """Prints the guest's console as it comes, and returns the script's exit status.
 
     `modules` are loaded before the script runs; `loadable_modules` are only there for modprobe.
@@ -131,6 +131,7 @@ def run_in_vm(script, programs=(), seconds=240, *, kernel="6.12", kernel_options
     With a list of `ports` the guest has a network card, for which it must take the address 10.0.2.15.
     It then reaches our 127.0.0.1 as 10.0.2.2, and those ports of ours lead to its own.
     `cable` adds a second card. It is two UDP ports, and leads to the guest that names them the other way round.
+    `numa_nodes` lists sizes that add up to `memory`. The first processor is on the first node.
     """
     chosen = Kernel(kernel)
     devices = []
@@ -138,6 +139,8 @@ def run_in_vm(script, programs=(), seconds=240, *, kernel="6.12", kernel_options
         modules = [*modules, "virtio_pci", "virtio_net"]
         forwards = "".join(f",hostfwd=tcp:127.0.0.1:{port}-:{port}" for port in ports)
         devices = ["-netdev", f"user,id=net,ipv6=off{forwards}", "-device", "virtio-net-pci,netdev=net,romfile="]
+    for node, size in enumerate(numa_nodes):
+        devices += ["-object", f"memory-backend-ram,size={size},id=node{node}", "-numa", f"node,memdev=node{node}"]
     if cable:
         devices += ["-netdev", "socket,id=cable,localaddr=127.0.0.1:{},udp=127.0.0.1:{}".format(*cable),
                     "-device", "virtio-net-pci,netdev=cable,romfile="]

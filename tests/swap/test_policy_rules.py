@@ -35,5 +35,5 @@ exit $failures
 
 @pytest.mark.parametrize("kernel", ["6.1", "6.12", "7.x"])
 def test_the_policy_keeps_to_what_is_the_containers_own(kernel):
-    assert run_in_vm(SCRIPT, kernel=kernel, kernel_options="numa=fake=2", modules=["loop"], cluster=None,
-                     processors=1, memory="768M") == 0
+    assert run_in_vm(SCRIPT, kernel=kernel, modules=["loop"], cluster=None,
+                     processors=1, memory="768M", numa_nodes=["384M", "384M"]) == 0

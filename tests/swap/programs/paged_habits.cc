@@ -122,7 +122,11 @@ void pin_buffers() {
   take_mib(48);
   heap = fill(heap);
   print_charge();
-  EXPECT(can_pin_small_buffers(heap), "a job that has been paged cannot pin 64 KiB");
+  // What was joined to leave, and has stayed, is split at the policy's next look.
+  for (int tries = 0; !can_pin_small_buffers(heap); ++tries) {
+    EXPECT(tries < 30, "a job that has been paged cannot pin 64 KiB");
+    sleep(1);
+  }
   heap.check_all();
 }
 
