@@ -17,14 +17,35 @@ class SimulatedDisk::Slab final : public DiskSlab {
       : disk_(disk),
         label_(std::move(left.label)),
         contents_(std::move(left.contents)),
-        note_(std::move(left.note)) {
+        note_(std::move(left.note)),
+        stamp_(left.stamp),
+        entry_(disk.slabs_.insert(disk.slabs_.end(), this)) {
     disk_.used_ += contents_.size();
   }
   ~Slab() override {
     disk_.used_ -= contents_.size() + spare_;
-    if (!label_.empty()) {
-      disk_.left.push_back({std::move(label_), std::move(contents_), std::move(note_)});
+    disk_.slabs_.erase(entry_);
+    add_to(disk_.left);
+  }
+
+  void add_to(std::vector<Left>& found) const {
+    if (label_.empty()) {
+      return;
     }
+    found.push_back({label_, contents_, note_, stamp_});
+    for (const Extent& extent : gathered_since_stamp_) {
+      std::fill_n(&found.back().contents.at(extent.offset), extent.size, std::byte{0});
+    }
+  }
+
+  void stamp(const DiskStamp& stamp, Written done) override {
+    enqueue({}, alive_, [this, stamp, done = std::move(done)](Extents) {
+      if (!disk_.writes_fail) {
+        stamp_ = stamp;
+        gathered_since_stamp_.clear();
+      }
+      done(write_status());
+    });
   }
 
   void annotate(Bytes note) override { note_.assign(note.begin(), note.end()); }
@@ -64,6 +85,9 @@ class SimulatedDisk::Slab final : public DiskSlab {
     enqueue(extents, saves_wanted_, [this, memory, done = std::move(done)](Extents list) {
       for (const Extent& extent : list) {
         store(extent.offset, memory.subspan(extent.offset, extent.size));
+        if (is_gathering()) {
+          gathered_since_stamp_.push_back(extent);
+        }
       }
       done(write_status());
     });
@@ -102,7 +126,10 @@ class SimulatedDisk::Slab final : public DiskSlab {
   std::vector<std::byte> label_;
   std::vector<std::byte> contents_;
   std::vector<std::byte> note_;
+  DiskStamp stamp_;
+  std::list<const Slab*>::iterator entry_;
   uint64_t spare_ = 0;
+  std::vector<Extent> gathered_since_stamp_;  // No later process would find these.
   std::shared_ptr<void> alive_ = std::make_shared<bool>();
   std::shared_ptr<void> saves_wanted_ = std::make_shared<bool>();
 };
@@ -158,10 +185,18 @@ Result<std::unique_ptr<DiskSlab>> SimulatedDisk::allocate_lasting(uint64_t size,
 std::vector<KeptSlab> SimulatedDisk::take_kept() {
   std::vector<KeptSlab> kept;
   for (Left& one : std::exchange(left, {})) {
-    kept.push_back({one.label, one.contents.size(), nullptr, one.note});
+    kept.push_back({one.label, one.contents.size(), nullptr, one.note, one.stamp});
     kept.back().slab = std::make_unique<Slab>(*this, std::move(one));
   }
   return kept;
+}
+
+std::vector<SimulatedDisk::Left> SimulatedDisk::back_up() const {
+  std::vector<Left> found = left;
+  for (const Slab* slab : slabs_) {
+    slab->add_to(found);
+  }
+  return found;
 }
 
 uint64_t SimulatedDisk::used() const {

@@ -17,6 +17,9 @@
 namespace spillway {
 namespace {
 
+// Borrowers wait meanwhile, and a disk that hangs must not hold up a restart.
+constexpr Duration kLongestHandover = 500ms;
+
 std::vector<std::string> fingerprints_of(const ClusterSecrets& secrets) {
   std::vector<std::string> fingerprints(secrets.size());
   std::ranges::transform(secrets, fingerprints.begin(), fingerprint_of);
@@ -249,19 +252,24 @@ void Agent::prepare_to_stop(Stop kind) {
       }
     });
   }
-  if (hands_over_ || unsaved_bytes() == 0) {
+  if (hands_over_ || donor_->is_all_on_disk()) {
     return;
   }
   spdlog::warn(
       "stopping once {} of unsaved pages are on this host's disk, or their borrowers have moved "
       "them. If that does not end, make room in `disk_directory`: a kill loses these copies",
-      format_size(unsaved_bytes()));
+      format_size(donor_->stats().unsaved_bytes));
   offer_->drain();
   donor_->prepare_to_stop();
 }
 
 void Agent::finish_stopping() {
   const DonorStats held = donor_->stats();
+  donor_->begin_handover();
+  const Instant end = loop_.now() + kLongestHandover;
+  while (!donor_->has_handed_over() && loop_.now() < end) {
+    loop_.turn(end - loop_.now());
+  }
   if (hands_over_) {
     spdlog::info("leaving {} in memory for the next agent", format_size(held.lent_bytes));
     return;

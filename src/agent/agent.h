@@ -36,8 +36,7 @@ class Agent {
   // Starts to save, or have moved, the pages that are in this host's memory alone, and to call
   // the local loans that only an agent can take back.
   void prepare_to_stop(Stop kind);
-  bool may_stop() const { return (hands_over_ || unsaved_bytes() == 0) && !is_calling_loans_; }
-  uint64_t unsaved_bytes() const { return donor_->stats().unsaved_bytes; }
+  bool may_stop() const { return (hands_over_ || donor_->is_all_on_disk()) && !is_calling_loans_; }
   // Logs what stopping now will cost. Only the destructor may follow.
   void finish_stopping();
 

@@ -95,6 +95,19 @@ class LeasingDonor final : public Donor, private Session::Host {
     parking_timer_->set_soon();
   }
 
+  bool is_all_on_disk() const override { return ledger_.is_all_on_disk(); }
+
+  void begin_handover() override {
+    is_handing_over_ = true;
+    while (!sessions_.empty()) {
+      close(sessions_.begin()->first);
+    }
+    peers_.fetcher.fail_all();
+    ledger_.stamper().hurry();
+  }
+
+  bool has_handed_over() const override { return ledger_.stamper().is_idle(); }
+
   void leave_no_memory() override { ledger_.erase_records(); }
 
   std::vector<VolumeReport> forget(std::string_view host, VolumeId volume) override {
@@ -150,12 +163,18 @@ class LeasingDonor final : public Donor, private Session::Host {
       return restore_timer_->set(clock_.now() + kLoadingStep);
     }
     ledger_.restore();
+    if (reclaimer_.is_draining()) {
+      reclaimer_.review_standings();
+    }
     if (!ledger_.tenants().empty()) {
       tick_timer_->set(clock_.now() + kTick);
     }
   }
 
   void accept(std::unique_ptr<Stream> stream) {
+    if (is_handing_over_) {
+      return;
+    }
     if (loading_bytes_ != 0) {
       return;  // A welcome would tell the volume that its slabs are gone.
     }
@@ -355,6 +374,7 @@ class LeasingDonor final : public Donor, private Session::Host {
   Duration handshake_time_{};               // Of this slice.
   uint64_t next_session_id_ = 0;
   bool stopping_ = false;
+  bool is_handing_over_ = false;
   bool rejection_logged_ = false;  // In this tick: a stranger must not be able to flood the log.
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> parking_timer_;

@@ -37,8 +37,13 @@ class Donor {
   // protection. It has no deadline: it is over when all that is left is abandoned.
   virtual void drain() = 0;
   // From now on it parks its slabs, even if it otherwise uses no disk.
-  // Whenever stats() shows nothing unsaved, it can be destroyed at the cost of no page.
   virtual void prepare_to_stop() = 0;
+  // Whether its memory could be freed at the cost of no page.
+  virtual bool is_all_on_disk() const = 0;
+  // Hangs up on everybody for good, and notes on the disk what has been saved, so that the next
+  // donor need not save it again. It may be destroyed at any time, at the cost of those saves.
+  virtual void begin_handover() = 0;
+  virtual bool has_handed_over() const = 0;
   // Has its destruction free the memory of the slabs, which otherwise waits for the next donor.
   virtual void leave_no_memory() = 0;
 

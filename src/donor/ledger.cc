@@ -23,7 +23,9 @@ Ledger::Ledger(const Environment& env, DonorOptions options,
     : env_(env),
       options_(std::move(options)),
       wake_write_policy_(std::move(wake_write_policy)),
-      saver_(env.clock, options_.slab_size, std::bind_front(&Ledger::on_save_ended, this),
+      stamper_(env.clock, std::bind_front(&Ledger::write_record, this),
+               std::bind_front(&Ledger::on_stamp_ended, this)),
+      saver_(env.clock, options_.slab_size, stamper_, std::bind_front(&Ledger::on_save_ended, this),
              std::bind_front(&Ledger::write_record, this)),
       parked_reads_(env.clock) {}
 
@@ -136,7 +138,8 @@ void Ledger::write_record(Slab& slab) const {
                           .size = static_cast<uint32_t>(slab.size),
                           .disk_is_current = disk_is_current,
                           .is_torn = slab.standing == Standing::kTorn && !slab.memory,
-                          .header = slab.header};
+                          .header = slab.header,
+                          .proof = slab.proof};
   slab.record->write(record.encode(), slab.memory.get());
 }
 
@@ -170,6 +173,7 @@ void Ledger::release(Slab& slab) {
   }
   stop_parking(slab);
   saver_.forget(slab);
+  stamper_.forget(slab);
   wake_write_policy_();
   unparker_.cancel(slab);
   parked_reads_.forget(slab);
@@ -200,7 +204,7 @@ void Ledger::find_disk_for(Slab& slab) {
 bool Ledger::can_park(const Slab& slab) const {
   const uint64_t window = std::max(options_.parking_window, kMaxParkingSlabs * options_.slab_size);
   return slab.disk && slab.header.state != SlabState::kFilling &&
-         (slab.unsaved_bytes == 0 ||
+         (slab.may_leave_memory() ||
           (env_.clock.now() >= disk_retry_at_ && parking_bytes_ < window));
 }
 
@@ -225,7 +229,11 @@ void Ledger::continue_parking(Slab& slab) {
     saver_.save(slab, options_.slab_size);
     return;
   }
-  leave_on_disk(slab);
+  if (slab.may_leave_memory()) {
+    leave_on_disk(slab);
+  } else if (!slab.changed_since_stamping) {
+    stamper_.stamp(slab);
+  }
 }
 
 void Ledger::seize(Slab& slab) {
@@ -251,6 +259,16 @@ void Ledger::leave_on_disk(Slab& slab) {
   set_standing(slab, Standing::kParked);
 }
 
+// Another donor's memory may still have this slab as it was. The stamp reaches the disk before any
+// write, and tells that donor's successor so.
+void Ledger::note_unparking(Slab& slab) {
+  if (slab.standing == Standing::kTorn && !slab.changed_since_stamping) {
+    ++slab.proof.next_stamp.takeovers;
+    slab.proof.stamp = slab.proof.next_stamp;
+    stamper_.stamp(slab);
+  }
+}
+
 void Ledger::return_to_memory(Slab& slab, std::unique_ptr<MemorySlab> memory) {
   CHECK(!slab.memory);
   slab.memory = std::move(memory);
@@ -274,6 +292,12 @@ void Ledger::on_save_ended(Slab& slab, const Status& saved) {
     stop_parking(slab);
   } else if (slab.parking) {
     continue_parking(slab);
+  }
+}
+
+void Ledger::on_stamp_ended(Slab& slab, const Status& stamped) {
+  if (slab.parking && slab.saving_bytes == 0) {
+    on_save_ended(slab, stamped);
   }
 }
 

@@ -39,6 +39,8 @@ class Ledger {
   Tenant& tenant(const Token& token);
   uint64_t largest_slab_size() const { return largest_slab_size_; }
   Quotas& quotas() { return quotas_; }
+  Stamper& stamper() { return stamper_; }
+  const Stamper& stamper() const { return stamper_; }
   Saver& saver() { return saver_; }
   const Saver& saver() const { return saver_; }
   ParkedReads& parked_reads() { return parked_reads_; }
@@ -52,9 +54,12 @@ class Ledger {
 
   // Finds the slabs that an earlier donor has left in memory. It fails, and changes nothing, if
   // some have pages that are not on the disk, and these options would not let it lend them on.
+  // They count as lent from then on, though no tenant has them yet.
   Status claim_kept_memory();
   // Takes those up, and the ones on the disk. Call it once the disk has loaded.
   void restore();
+  // Whether freeing the memory that is lent would cost no page.
+  bool is_all_on_disk() const;
   // From now on, destroying the ledger frees the slabs' memory.
   void erase_records();
 
@@ -86,7 +91,8 @@ class Ledger {
   // reboot the memory must be free, and the pages must be kept in case that was no reboot.
   // They must also outlast a stop of this donor.
   void find_disk_for(Slab& slab);
-  // A slab that is all saved can always be parked; others, unless the disk fails or is busy enough.
+  // A slab that may leave memory can always be parked; others, unless the disk fails or is busy
+  // enough.
   bool can_park(const Slab& slab) const;
   // Saves the rest of a writable slab and frees its memory, at once if there is no rest. If the
   // disk fails, the slab stays as it was.
@@ -95,6 +101,8 @@ class Ledger {
   // Frees the memory of a slab with nothing unsaved. If it has no disk it is blank, and is
   // destroyed.
   void seize(Slab& slab);
+  // Call it before reading a parked slab in order to lend it again.
+  void note_unparking(Slab& slab);
   // Lends a parked slab again. The memory must hold what the disk does.
   void return_to_memory(Slab& slab, std::unique_ptr<MemorySlab> memory);
   uint64_t parking_bytes() const { return parking_bytes_; }
@@ -112,7 +120,11 @@ class Ledger {
 
  private:
   uint64_t quota_of(const Tenant& tenant) const;
-  void restore_torn(KeptSlab kept);
+  // Each takes the place that it wants out of `places`, which all have the slab's label.
+  void restore_in_memory(SlabRecord record, KeptRecord kept, std::vector<KeptSlab>& places);
+  void restore_parked(SlabRecord record, KeptRecord kept, std::vector<KeptSlab>& places);
+  void restore_torn(std::vector<KeptSlab>& places);
+  void log_restored(uint64_t missing_bytes) const;
   Slab& add_kept(const SlabLabel& label, uint64_t size, std::unique_ptr<MemorySlab> memory,
                  std::unique_ptr<DiskSlab> disk);
   // Null where memory does not last.
@@ -122,6 +134,7 @@ class Ledger {
   void continue_parking(Slab& slab);
   void leave_on_disk(Slab& slab);
   void on_save_ended(Slab& slab, const Status& saved);
+  void on_stamp_ended(Slab& slab, const Status& stamped);
   std::unique_ptr<DiskSlab> reserve_disk(const Tenant& tenant, SlabId id);
 
   Environment env_;
@@ -132,6 +145,7 @@ class Ledger {
   uint64_t reserved_bytes_ = 0;
   std::set<Origin> origins_at_share_;
   std::function<void()> wake_write_policy_;
+  Stamper stamper_;
   Saver saver_;
   ParkedReads parked_reads_;
   Unparker unparker_{*this, env_.clock};

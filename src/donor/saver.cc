@@ -11,9 +11,10 @@ constexpr uint64_t kBystanderDivisor = 4;
 
 }  // namespace
 
-Saver::Saver(Clock& clock, uint64_t slab_size, Ended ended,
+Saver::Saver(Clock& clock, uint64_t slab_size, Stamper& stamper, Ended ended,
              std::function<void(Slab&)> first_unsaved)
     : clock_(clock),
+      stamper_(stamper),
       grain_(slab_size % kPageSize == 0 ? kPageSize : 1),
       block_size_(round_up(slab_size, kBlocksPerSlab * grain_) / kBlocksPerSlab),
       ended_(std::move(ended)),
@@ -23,6 +24,7 @@ void Saver::note_write(Slab& slab, std::span<const Extent> extents) {
   if (!std::exchange(slab.was_unsaved, true)) {
     first_unsaved_(slab);
   }
+  stamper_.note_change(slab, blocks_of(extents));
   if (slab.ever_saved && extents.front().offset < slab.written_end &&
       !std::exchange(slab.rewritten, true)) {
     follow_pages(slab);
@@ -36,12 +38,22 @@ void Saver::note_write(Slab& slab, std::span<const Extent> extents) {
   queue_.splice(queue_.end(), queue_, slab.place_in_queue.value());
 }
 
-uint64_t Saver::most_added_by(const Slab& slab, std::span<const Extent> extents) const {
+void Saver::distrust(Slab& slab, BlockMask blocks) {
+  slab.dirty = slab.proof.changed = blocks & blocks_of(Extent{0, static_cast<uint32_t>(slab.size)});
+  slab.was_unsaved = slab.dirty != 0;
+  recount(slab);
+}
+
+BlockMask Saver::blocks_of(std::span<const Extent> extents) const {
   BlockMask blocks = 0;
   for (const Extent& extent : extents) {
     blocks |= blocks_of(extent);
   }
-  const uint64_t by_blocks = std::popcount(blocks & ~slab.dirty) * block_size_;
+  return blocks;
+}
+
+uint64_t Saver::most_added_by(const Slab& slab, std::span<const Extent> extents) const {
+  const uint64_t by_blocks = std::popcount(blocks_of(extents) & ~slab.dirty) * block_size_;
   const uint64_t pages = slab.dirty_pages.empty() ? 0 : total_size(extents) / grain_;
   return std::max(by_blocks, gathered_size(pages));
 }
@@ -90,6 +102,7 @@ void Saver::save(Slab& slab, uint64_t most) {
       std::ranges::for_each(extents, [&](Extent extent) { mark(slab, extent); });
     }
     set_saving(slab, 0);
+    stamper_.note_save(slab);
     ended_(slab, saved);
   });
 }

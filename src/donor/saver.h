@@ -4,6 +4,7 @@
 #include <list>
 
 #include "donor/slab.h"
+#include "donor/stamper.h"
 
 namespace spillway {
 
@@ -19,7 +20,8 @@ class Saver {
   using Ended = std::function<void(Slab&, const Status&)>;
 
   // `first_unsaved` is called when Slab::was_unsaved has become true.
-  Saver(Clock& clock, uint64_t slab_size, Ended ended, std::function<void(Slab&)> first_unsaved);
+  Saver(Clock& clock, uint64_t slab_size, Stamper& stamper, Ended ended,
+        std::function<void(Slab&)> first_unsaved);
 
   // Call it once the bytes are there, and before they are acknowledged.
   void note_write(Slab& slab, std::span<const Extent> extents);
@@ -29,6 +31,10 @@ class Saver {
   void save(Slab& slab, uint64_t most);
   // Saves no more of it. Call it before the slab's memory is destroyed.
   void forget(Slab& slab);
+
+  // Counts these blocks of a slab that has outlasted a donor as unsaved.
+  void distrust(Slab& slab, BlockMask blocks);
+  BlockMask blocks_of(std::span<const Extent> extents) const;
 
   // The slabs with dirty blocks, the longest unwritten first.
   const std::list<Slab*>& queue() const { return queue_; }
@@ -50,6 +56,7 @@ class Saver {
   void recount(Slab& slab);
 
   Clock& clock_;
+  Stamper& stamper_;
   uint64_t grain_;  // What the disk can address.
   uint64_t block_size_;
   Ended ended_;

@@ -18,6 +18,16 @@ struct Tenant;
 using BlockMask = uint64_t;
 static_assert(kBlocksPerSlab <= 8 * sizeof(BlockMask));
 
+// What a slab's record says of its place on disk. A place with either stamp holds all that has been
+// acknowledged, except in the changed blocks. Of any other place nothing is known.
+struct DiskProof {
+  DiskStamp stamp;
+  DiskStamp next_stamp;  // The last that was sent to the disk.
+  BlockMask changed = 0;
+
+  bool accepts(const DiskStamp& found) const { return found == stamp || found == next_stamp; }
+};
+
 struct Slab {
   Tenant& tenant;
   SlabId id;
@@ -32,10 +42,15 @@ struct Slab {
 
   std::shared_ptr<void> while_in_memory = std::make_shared<bool>();
 
+  // For the Stamper.
+  DiskProof proof;
+  std::optional<BlockMask> changed_since_stamping;  // While a stamp is on its way.
+  std::optional<Instant> stamp_due_at;              // While it is in the queue.
+
   // For the Saver.
   uint32_t written_end = 0;  // All beyond this is zero.
   Instant written_at{};
-  bool was_unsaved = false;       // At any time since it came into memory.
+  bool was_unsaved = false;       // At any time since its last stamp.
   bool ever_saved = false;        // Any part of it.
   bool rewritten = false;         // Since then.
   BlockMask dirty = 0;            // Written since they last set out for the disk.
@@ -57,7 +72,10 @@ struct Slab {
   // For the Unparker: the disk has failed to read it, and is not asked again before this.
   Instant unreadable_until{};
 
-  bool may_leave_memory() const { return unsaved_bytes == 0; }
+  // Only a stamp tells the disk where gathered pages lie.
+  bool may_leave_memory() const {
+    return unsaved_bytes == 0 && (proof.changed == 0 || !disk || !disk->is_gathering());
+  }
   bool is_writable() const { return memory && !parking; }
   bool takes_writes() const { return is_writable() && header.state == SlabState::kOpen; }
 };

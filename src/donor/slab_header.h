@@ -17,7 +17,7 @@ enum class SlabState : uint8_t {
 // The clock of a slab that was found on disk without its header, as after a reboot.
 constexpr uint64_t kLostClock = UINT64_MAX;
 constexpr size_t kMaxCharterSize = 3584;
-constexpr size_t kMaxNotesSize = 256;
+constexpr size_t kMaxNotesSize = 216;
 
 // What other donors rely on, and so must last as long as the slab's bytes do.
 struct SlabHeader {

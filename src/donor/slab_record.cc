@@ -3,7 +3,7 @@
 namespace spillway {
 namespace {
 
-// The charter and the notes follow.
+// The charter, the notes and the proof follow.
 struct FixedPart {
   uint64_t clock;
   SlabLabel label;
@@ -14,9 +14,10 @@ struct FixedPart {
   SlabState state;
   uint8_t disk_is_current;
   uint8_t is_torn;
-  uint8_t unused = 0;
+  uint8_t has_proof;
 };
-static_assert(sizeof(FixedPart) + kMaxCharterSize + kMaxNotesSize <= MemoryRecord::kMaxSize);
+static_assert(sizeof(FixedPart) + kMaxCharterSize + kMaxNotesSize + sizeof(DiskProof) <=
+              MemoryRecord::kMaxSize);
 
 }  // namespace
 
@@ -43,9 +44,11 @@ std::vector<std::byte> SlabRecord::encode() const {
                         .charter_size = static_cast<uint16_t>(header.charter.size()),
                         .state = header.state,
                         .disk_is_current = static_cast<uint8_t>(disk_is_current),
-                        .is_torn = static_cast<uint8_t>(is_torn)};
+                        .is_torn = static_cast<uint8_t>(is_torn),
+                        .has_proof = static_cast<uint8_t>(proof.has_value())};
   std::vector<std::byte> bytes;
-  for (const Bytes part : {bytes_of(fixed), Bytes(header.charter), Bytes(header.notes)}) {
+  for (const Bytes part : {bytes_of(fixed), Bytes(header.charter), Bytes(header.notes),
+                           proof ? bytes_of(*proof) : Bytes()}) {
     bytes.insert(bytes.end(), part.begin(), part.end());
   }
   return bytes;
@@ -54,9 +57,13 @@ std::vector<std::byte> SlabRecord::encode() const {
 std::optional<SlabRecord> SlabRecord::decode(Bytes bytes) {
   const auto fixed =
       spillway::decode<FixedPart>(bytes.first(std::min(bytes.size(), sizeof(FixedPart))));
-  if (!fixed || fixed->charter_size > bytes.size() - sizeof(FixedPart)) {
+  const size_t proof_size = fixed && fixed->has_proof != 0 ? sizeof(DiskProof) : 0;
+  if (!fixed || fixed->charter_size + proof_size > bytes.size() - sizeof(FixedPart)) {
     return std::nullopt;
   }
+  const auto proof = spillway::decode<DiskProof>(bytes.last(proof_size));
+  bytes = bytes.first(
+      std::min(bytes.size() - proof_size, sizeof(FixedPart) + fixed->charter_size + kMaxNotesSize));
   const auto charter = bytes.begin() + sizeof(FixedPart);
   const auto notes = charter + fixed->charter_size;
   return SlabRecord{.label = fixed->label,
@@ -68,7 +75,8 @@ std::optional<SlabRecord> SlabRecord::decode(Bytes bytes) {
                                .clock = fixed->clock,
                                .voucher = fixed->voucher,
                                .charter = {charter, notes},
-                               .notes = {notes, bytes.end()}}};
+                               .notes = {notes, bytes.end()}},
+                    .proof = proof};
 }
 
 }  // namespace spillway

@@ -24,9 +24,10 @@ struct SlabRecord {
   SlabLabel label;
   Address donor;
   uint32_t size;
-  bool disk_is_current;  // The next donor will find all that was acknowledged on the disk.
+  bool disk_is_current;  // The disk that was in use had all that was acknowledged.
   bool is_torn;
   SlabHeader header;
+  std::optional<DiskProof> proof;  // Earlier releases wrote none.
 
   std::vector<std::byte> encode() const;
   static std::optional<SlabRecord> decode(Bytes bytes);

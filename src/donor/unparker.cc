@@ -26,7 +26,8 @@ Outcome Unparker::start(Slab& slab) {
   if (slab.memory || std::ranges::any_of(jobs_, [&](auto& job) { return &job->slab == &slab; })) {
     return Outcome::kOk;
   }
-  if (slab.size != ledger_.options().slab_size || clock_.now() < slab.unreadable_until) {
+  if (slab.size != ledger_.options().slab_size || slab.disk->is_retired() ||
+      clock_.now() < slab.unreadable_until) {
     return Outcome::kDiskError;
   }
   if (jobs_.size() == kMaxUnparkings || ledger_.free_memory_for(slab.tenant) < slab.size) {
@@ -36,6 +37,7 @@ Outcome Unparker::start(Slab& slab) {
   if (!memory) {
     return Outcome::kNoRoom;
   }
+  ledger_.note_unparking(slab);
   advance(jobs_.emplace_front(std::make_shared<Job>(Job{slab, *std::move(memory)})));
   review_timer_->set_no_later_than(clock_.now() + kUnparkingReview);
   return Outcome::kOk;

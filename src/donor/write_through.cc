@@ -119,6 +119,8 @@ void WriteThrough::start_save(Slab& slab) {
   }
   extents = in_order_and_joined(std::move(extents));
   slab.written_end = std::max(slab.written_end, extents.back().end());
+  ledger_.stamper().note_change(slab, ledger_.saver().blocks_of(extents));
+  ledger_.stamper().note_save(slab);
   slab.disk->save(extents, slab.memory->bytes(),
                   [this, save](const Status& saved) { end_save(save, saved); });
 }

@@ -60,8 +60,11 @@ void WriteToMemory::save_a_quiet_slab() {
   // A slab that has outlasted a donor may have found no room on the disk.
   const auto quietest = std::ranges::find_if(
       saver.queue(), [](Slab* one) { return one->disk && one->unlimited_bytes == 0; });
+  // Only a restart takes it past the limit.
+  const Duration quiet_time =
+      saver.limited_bytes() > ledger_.options().unsaved_limit ? 0s : kQuietTime;
   if (saver.saves_in_flight() == 0 && !ledger_.is_reclaiming() && !ledger_.disk_is_failing() &&
-      quietest != saver.queue().end() && now >= (*quietest)->written_at + kQuietTime) {
+      quietest != saver.queue().end() && now >= (*quietest)->written_at + quiet_time) {
     saver.save(**quietest, ledger_.options().save_size);
   }
   saving_timer_->set(now + kQuietCheck);

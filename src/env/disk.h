@@ -37,6 +37,15 @@ struct FilePlace {
   uint64_t position;
 };
 
+// Says which state of a slab a place on disk holds. Later ones are greater; a new place has zero.
+struct DiskStamp {
+  uint32_t takeovers = 0;  // How often a donor has lent it again without knowing it to be current.
+  uint32_t count = 0;
+  uint64_t author = 0;
+
+  auto operator<=>(const DiskStamp&) const = default;
+};
+
 // A slab's worth of disk. Its operations take effect in
 // the order they were asked for and report later, never from inside the call. Destroying it, which
 // a callback may do, silences the callbacks that are still due, and frees the space unless it is a
@@ -66,6 +75,9 @@ class DiskSlab {
   // Each page is left as it was, or as it was to be.
   virtual void abandon_saves() = 0;
 
+  // Gives a lasting slab a new stamp, once all earlier saves have ended. A later process finds
+  // gathered pages only where they were at the last stamp.
+  virtual void stamp(const DiskStamp& stamp, Written done) = 0;
   // Adds a few bytes to a lasting slab's label, unless it is gathering. Earlier releases ignore
   // them.
   virtual void annotate(Bytes note) = 0;
@@ -82,6 +94,7 @@ struct KeptSlab {
   uint64_t size;
   std::unique_ptr<DiskSlab> slab;
   std::vector<std::byte> note;
+  DiskStamp stamp;
 };
 
 class Disk {

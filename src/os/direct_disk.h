@@ -24,7 +24,8 @@ class DirectDisk final : public Disk {
 
   // Has lasting slabs kept in this folder, and begins to read what an earlier process has left
   // there. Call it first, if at all. It fails if another process is using the folder.
-  Status keep_in(const Path& folder);
+  // Slabs in the earlier folders are found too, as retired ones.
+  Status keep_in(const Path& folder, std::span<const Path> earlier_folders = {});
 
   // These three are in place of keep_in(), for an owner that locks the folders itself. After the
   // first, the disk counts as loading until the second has been given an earlier process's files.
@@ -62,6 +63,7 @@ class DirectDisk final : public Disk {
   struct Lane {
     std::map<std::pair<uint64_t, bool>, SlabFile> files;  // By slab size, and whether they last.
     size_t slabs = 0;
+    bool is_being_vacated = false;  // It is of one of keep_in()'s earlier folders.
     Worker worker{"disk"};
     std::unique_ptr<Timer> idle_timer;  // Has the worker free its buffer.
   };
@@ -81,6 +83,7 @@ class DirectDisk final : public Disk {
   };
 
   Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size, Bytes label);
+  static void close_if_vacated(Lane& lane);
   Folder& add_folder();
   Folder& folder_at(const Path& path);
   SlabFile& file_for(Folder& folder, size_t lane, uint64_t size, bool lasting);
@@ -106,7 +109,6 @@ class DirectDisk final : public Disk {
   std::atomic<size_t> releases_queued_ = 0;
   std::atomic<size_t> releases_put_off_ = 0;
   std::atomic<bool> erasure_failed_ = false;
-  std::atomic<size_t> headers_due_ = 0;  // Of gathered slabs.
 
   std::mutex mutex_;
   Status open_status_;        // Of the last file that was to be made. Guarded by the mutex.

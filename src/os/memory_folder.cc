@@ -21,6 +21,7 @@ namespace {
 
 // A process that has been killed holds its lock for a moment.
 constexpr Duration kTimeToUnlock = 5s;
+constexpr size_t kMaxEarlierFolders = 4;
 constexpr const char* kTableName = "records-1";
 
 // The kernel copies a page of a write without looking for signals, so no kill tears one.
@@ -93,6 +94,23 @@ Result<std::unique_ptr<MemoryFolder>> MemoryFolder::open(const Path& path) {
   TRY_ASSIGN(Fd folder, lock_folder(path, kTimeToUnlock));
   TRY_ASSIGN(Fd table, open_file(path / kTableName, O_RDWR | O_CREAT, 0600));
   return std::unique_ptr<MemoryFolder>(new MemoryFolder(path, std::move(folder), std::move(table)));
+}
+
+// Beside the folder, since earlier releases refuse one that has any other file in it.
+Result<std::vector<Path>> MemoryFolder::note_disk_folder(const Path& folder) const {
+  const Path list = path_.string() + ".disks";
+  const std::string noted = read_file(list).value_or("");
+  std::string lines = folder.string() + '\n';
+  std::vector<Path> earlier;
+  for (const Path line : split(noted, '\n')) {
+    if (line != folder && line.filename() == folder.filename() &&
+        earlier.size() < kMaxEarlierFolders) {
+      earlier.push_back(line);
+      lines += line.string() + '\n';
+    }
+  }
+  TRY(replace_file(list, lines));
+  return earlier;
 }
 
 Result<std::vector<MemoryFolder::Entry>> MemoryFolder::load() {

@@ -21,6 +21,9 @@ namespace {
 
 constexpr std::array<char, 8> kHeaderMagic = {'s', 'p', 'w', 's', 'l', 'a', 'b', '1'};
 
+// For a stamp that is to prove nothing.
+constexpr uint64_t kNoAuthor = UINT64_MAX;
+
 // The first page of a header. The slots follow in the next.
 struct FirstPage {
   uint64_t checksum;  // Of the rest of this structure, and the slots.
@@ -181,7 +184,7 @@ Status SlabFile::prepare(uint64_t position) {
 }
 
 Status SlabFile::write_header(const Header& header) const {
-  CHECK(header.label.size() + header.note.size() < kMaxLabelSize &&
+  CHECK(header.label.size() + header.note.size() + sizeof(DiskStamp) < kMaxLabelSize &&
         header.note.size() <= UINT8_MAX && header_size_for(header.slots.size()) <= header_size_);
   FirstPage page{
       .magic = kHeaderMagic,
@@ -191,7 +194,7 @@ Status SlabFile::write_header(const Header& header) const {
       .label_size = static_cast<uint32_t>(header.label.size())};
   std::byte* const note_size = std::ranges::copy(header.label, page.label.data()).out;
   *note_size = static_cast<std::byte>(header.note.size());
-  std::ranges::copy(header.note, note_size + 1);
+  std::ranges::copy(bytes_of(header.stamp), std::ranges::copy(header.note, note_size + 1).out);
   page.checksum = checksum_of(page, header.slots);
   const MutableBytes all = disk_buffer().first(header_size_for(header.slots.size()));
   std::ranges::fill(all, std::byte{0});
@@ -217,6 +220,11 @@ void SlabFile::give_back(uint64_t position) {
   }
 }
 
+void SlabFile::close() {
+  is_open_ = false;
+  file_.reset();
+}
+
 Result<std::optional<SlabFile::Header>> SlabFile::read_header(uint64_t position) const {
   const Buffer all(header_size_);
   TRY(read_at(file_.get(), position - header_size_, all.bytes()));
@@ -234,6 +242,8 @@ Result<std::optional<SlabFile::Header>> SlabFile::read_header(uint64_t position)
   const Bytes note =
       rest.first(std::min(static_cast<size_t>(page.label.at(page.label_size)), rest.size()));
   header.note.assign(note.begin(), note.end());
+  const Bytes after_note = rest.subspan(note.size());
+  std::memcpy(&header.stamp, after_note.data(), std::min(after_note.size(), sizeof header.stamp));
   const MutableBytes slots = std::as_writable_bytes(std::span(header.slots));
   std::ranges::copy(all.bytes().subspan(kPageSize, slots.size()), slots.begin());
   return page.checksum == checksum_of(page, header.slots) ? std::optional(std::move(header))
@@ -266,6 +276,11 @@ Result<std::vector<SlabFile::Header>> SlabFile::load(std::vector<uint64_t>& unus
   for (Header& header : headers) {
     if (!header.slots.empty() && blank.erase(header.spare_position) == 0) {
       header.slots.clear();
+      header.stamp.author = kNoAuthor;
+    }
+    // A program that copied the file while it was in use has read such a place before the stamp.
+    if (!header.slots.empty() && header.spare_position < header.position) {
+      header.stamp.author = kNoAuthor;
     }
   }
   unused.assign(blank.begin(), blank.end());

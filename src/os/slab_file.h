@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "env/disk.h"
 #include "os/file.h"
 
 namespace spillway {
@@ -24,6 +25,7 @@ class SlabFile {
     uint64_t spare_position = 0;
     std::vector<uint16_t> slots;
     std::vector<std::byte> note;  // It follows the label, after a byte that has its size.
+    DiskStamp stamp;              // It follows the note.
   };
 
   static constexpr size_t kMaxLabelSize = 1024;
@@ -51,6 +53,8 @@ class SlabFile {
   Status erase_header(uint64_t position);
   // Once nothing more can be written there.
   void give_back(uint64_t position);
+  // Lets go of the file for good, so that its file system can be unmounted.
+  void close();
 
   // Opens a file that an earlier process has left, before any other call. Returns its sound
   // headers, and adds to `unused` the places that must be given back before they can be taken.

@@ -31,11 +31,15 @@ Result<std::unique_ptr<SystemEnvironment>> SystemEnvironment::create(EventLoop& 
   std::unique_ptr<SystemEnvironment> system(new SystemEnvironment(loop));
   system->network_ = std::make_unique<TcpNetwork>(loop);
   TRY_ASSIGN(auto memory_folder, open_memory_folder(options.memory_folder));
+  std::vector<Path> earlier_folders;
+  if (memory_folder && !options.slab_folder.empty()) {
+    TRY_ASSIGN(earlier_folders, memory_folder->note_disk_folder(absolute(options.slab_folder)));
+  }
   system->memory_ = std::make_unique<HugePageMemory>(
       loop, lends == Lends::kYes ? HugePageMemory::kDonorsWorkers : 0, std::move(memory_folder));
   auto disk = std::make_unique<DirectDisk>(loop, options.disk_directory, options.disk_limit);
   if (!options.slab_folder.empty()) {
-    if (const Status kept = disk->keep_in(options.slab_folder); !kept) {
+    if (const Status kept = disk->keep_in(options.slab_folder, earlier_folders); !kept) {
       spdlog::error("slabs will not survive a restart: {}", kept.error().message);
     }
   }

@@ -85,6 +85,7 @@ class TwoHolders : public testing::TestWithParam<uint64_t> {
 };
 
 TEST_P(TwoHolders, TheNextDonorSavesWhatTheLastHadNot) {
+  cluster_.world().run_for(2s);  // For the stamps.
   kill_and_start(0);
   EXPECT_EQ(cluster_.donor(0).stats().unsaved_bytes == 0, GetParam() == 0);
   reclaim_the_first();

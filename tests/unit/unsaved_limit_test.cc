@@ -115,6 +115,7 @@ TEST_F(UnsavedLimit, IsLeftByAVolumeThatKeepsRewritingIfOtherDisksAreQuicker) {
   ASSERT_TRUE(volume_.write(all_pages(), 1min));
   disk(2).rate = disk(3).rate = kGiB;
   offer_elsewhere(kGiB);
+  cluster_.world().run_for(1s);  // It rests after each search that finds no quicker disk.
   const uint64_t before = stats().written_bytes;
   for (uint32_t first = 0; first < kPages; first += kTestSlabPages) {
     volume_.discard(CheckedVolume::range(first, kTestSlabPages / 2));
