@@ -1,6 +1,6 @@
 # Bug 991: a trial cluster paged programs that had not opted in
 
-Status: partly fixed. Found by: an independent check of [the new default](default-engine.md), which caused it.
+Status: fixed under systemd. Found by: an independent check of [the new default](default-engine.md), which caused it.
 
 **How it showed.** After `cluster up` and one `run`, with no settings, a bystander at its limit had 40 MiB on the modelled donors. It got `SIGBUS` once those were killed.
 
@@ -12,6 +12,12 @@ Status: partly fixed. Found by: an independent check of [the new default](defaul
 The kernel has no other switch on v1, and nothing but systemd's mark tells such a sandbox from a small machine. Refusing those jobs would stop `make demo` in every such sandbox.
 Turning swap off after the last job would only shorten the exposure, and races the next job's admission.
 
+**On cgroup v2** that fix went with the adviser's fence, and has been made again. Under systemd a trial closes the host's four units as the package does, by drop-ins under `/run`, for as long as its swap is on.
+That costs a `daemon-reload` at each end. A job cannot swap beneath a closed slice, so `run` then makes its cgroup at the top, and stopping the caller's unit ends the job only by way of `run`.
+If a memory limit lies above the caller, `run` refuses instead, as does `attach` inside those units. Without systemd nothing is closed, on either version.
+
+**Wherever bystanders are still paged,** `cluster down` no longer gives their pages up: see [bug 2004](bug-2004-forced-swap-off.md).
+
 **Cost.** [Bug 993](bug-993-trial-took-the-hosts-swap.md): on a machine with swap of its own, a trial must name its engine.
 
-**Tests.** `package/test_trial_on_v1.py`, and `swap/test_default_engine.py::test_a_trial_cluster_pages_no_bystander`, whose case for v1 without systemd is expected to fail.
+**Tests.** Those of trials in `tests/package/test_service.py`, and `test_only_force_takes_a_bystanders_pages`. `swap/test_default_engine.py::test_a_trial_cluster_pages_no_bystander` has no systemd, and is expected to fail.

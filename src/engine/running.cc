@@ -11,6 +11,7 @@
 #include "engine/ending.h"
 #include "engine/supervision.h"
 #include "limits/holds.h"
+#include "limits/trial_fence.h"
 
 namespace spillway::engine {
 namespace {
@@ -84,11 +85,44 @@ void await_freeing_of_slots(const Cgroup& cgroup, const limits::Meter& meter) {
   }
 }
 
-Result<int> run_in(const RunOptions& options, const Cgroup& cgroup) {
-  TRY_ASSIGN(const limits::Meter meter, limits::Meter::open(cgroup));
+struct AdmittedJob {
+  Cgroup cgroup;
+  Fd claim;
+};
+
+Result<Fd> claim_and_ask_agent(const RunOptions& options, const Cgroup& cgroup) {
+  TRY_ASSIGN(Fd claim, cgroup.claim());
   AttachRequest request = request_for(cgroup, options.borrower, Supervisor::kRun);
   request.total = options.total;
   TRY(ask_restarting_agent<Attached>(options.borrower.agent_socket, request));
+  return claim;
+}
+
+Result<AdmittedJob> admit_beneath(const Path& parent, const RunOptions& options) {
+  TRY_ASSIGN(Cgroup cgroup,
+             Cgroup::create(parent, kCgroupPrefix + unique_name_of(::getpid()), options.memory));
+  cgroup.remove_abandoned_siblings(kCgroupPrefix);
+  Result<Fd> claim = claim_and_ask_agent(options, cgroup);
+  if (!claim) {
+    (void)cgroup.remove();
+    return claim.error();
+  }
+  return AdmittedJob{std::move(cgroup), *std::move(claim)};
+}
+
+// A trial's first job turns swap on, which may close the place that it had chosen.
+Result<AdmittedJob> admit(const RunOptions& options) {
+  TRY_ASSIGN(const Path own, Cgroup::path_of(::getpid()));
+  const Path parent = limits::parent_for_job(own);
+  Result<AdmittedJob> job = admit_beneath(parent, options);
+  if (!job && limits::parent_for_job(own) != parent) {
+    return admit_beneath(limits::parent_for_job(own), options);
+  }
+  return job;
+}
+
+Result<int> run_in(const RunOptions& options, const Cgroup& cgroup) {
+  TRY_ASSIGN(const limits::Meter meter, limits::Meter::open(cgroup));
   const std::optional<limits::Label> label = limits::read_label(cgroup.folder());
   if (!label) {
     return failure("the agent is of an earlier release than this command; restart it");
@@ -126,11 +160,9 @@ Result<int> run(const RunOptions& options) {
   if (!options.report.empty()) {
     TRY(write_file(options.report, ""));  // Better to fail now than after the job.
   }
-  TRY_ASSIGN(const Cgroup cgroup,
-             Cgroup::create(kCgroupPrefix + unique_name_of(::getpid()), options.memory));
-  cgroup.remove_abandoned_siblings(kCgroupPrefix);
-  const Result<Fd> claim = cgroup.claim();
-  Result<int> wait_status = claim ? run_in(options, cgroup) : claim.error();
+  TRY_ASSIGN(const AdmittedJob job, admit(options));
+  const Cgroup& cgroup = job.cgroup;
+  Result<int> wait_status = run_in(options, cgroup);
   // The agent reclaims and removes one that stays.
   if (const Status removed = cgroup.holds_swap() ? Status() : cgroup.remove(); !removed) {
     spdlog::warn("leaving the job's cgroup to the agent: {}", removed.error().message);

@@ -48,6 +48,8 @@ struct Settings {
   bool closes_version1_cgroups() const {
     return (!modelled || is_fenced_though_modelled) && !page_whole_host;
   }
+  // On cgroup v2. Any other host has them closed by its package.
+  bool closes_systemd_units() const { return modelled && closes_version1_cgroups(); }
   uint64_t area_size() const { return round_down(size / areas, kHugePageSize); }
 
   // One line of JSON, with the format's version.

@@ -5,8 +5,10 @@
 #include <thread>
 
 #include "base/text.h"
+#include "container/cgroups/cgroup_files.h"
 #include "limits/fit.h"
 #include "limits/holds.h"
+#include "limits/trial_fence.h"
 #include "os/local_socket.h"
 #include "os/pid_file.h"
 #include "swap/folder.h"
@@ -85,6 +87,7 @@ Status turn_off_locked(Stranded stranded) {
   if (settings.closes_version1_cgroups()) {
     reopen_version1_cgroups();
   }
+  limits::reopen_host_units();
   TRY(stop_server());
   restore_host();
   for (const auto& device : devices) {
@@ -180,6 +183,9 @@ Status turn_on(const Settings& wanted) {
   Status on = create_devices_and_server(settings);
   if (on && settings.closes_version1_cgroups()) {
     on = close_version1_cgroups();
+  }
+  if (on && settings.closes_systemd_units() && host_has_cgroup_v2()) {
+    on = limits::close_host_units();
   }
   if (on) {
     tune_host(settings);

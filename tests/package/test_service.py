@@ -69,6 +69,11 @@ def test_udev_does_not_keep_swap_on_nbd_waiting():
     check_scene("nbd_under_udev.sh", "swap_is_soon_on true", kernel="6.1")
 
 
+def test_a_trial_pages_no_bystander():
+    """Bug 991."""
+    check_scene("trial.sh", "a_trial_pages_no_bystander")
+
+
 def test_a_trial_on_cgroup_v1_pages_no_bystander():
     """Bug 991."""
     check_scene("trial_on_v1.sh", "a_trial_pages_no_bystander", kernel="6.1",

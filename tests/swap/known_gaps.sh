@@ -62,6 +62,15 @@ attach_leaves_no_file_in_swap() {
   end_at_once
 }
 
+owner_may_raise_an_attached_limit() {
+  cgroup=$top/attached
+  start_puppet in_cgroup attached 64
+  spillway attach --cgroup "$cgroup" --total 80M 3>&- &
+  await "is_listed attached"
+  echo 128M >"$cgroup/$limit_file" || bug_shows "the kernel refuses the higher limit"
+  end_at_once
+}
+
 first_container_is_paged_once_the_agent_answers() {
   mkdir "$top/jobs"
   echo +memory >"$top/jobs/cgroup.subtree_control"

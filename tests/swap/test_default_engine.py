@@ -26,7 +26,7 @@ def test_pages_leave_though_the_hosts_swappiness_is_zero():
     assert play("a_host_that_never_swapped_pages_containers") == 0
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 991: a modelled host leaves swap open to all")
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 991: without systemd, a modelled host leaves swap open to all")
 @pytest.mark.parametrize("kernel, transport", [("6.12", "ublk"), ("6.1", "nbd")])
 def test_a_trial_cluster_pages_no_bystander(kernel, transport):
     status = run_checks("real_host.sh", """

@@ -32,6 +32,7 @@ def fixed(number, kernel, check, settings=""):
     bug(838, "6.12", "waiting_job_keeps_to_its_limit", 'swap_size = "64M"'),
     bug(1470, "6.12", "is_killed_past_its_allowance_beside_a_paused_agent"),
     fixed(367, "6.12", "attach_leaves_no_file_in_swap"),
+    bug(2123, "6.1", "owner_may_raise_an_attached_limit"),
     bug(370, "6.12", "holds_the_limit_through_one_large_fallocate"),
     bug(839, "6.12", "large_fallocates_keep_the_limit"),
     bug(1064, "6.12", "no_container_takes_all_of_the_swap", 'swap_size = "64M"'),

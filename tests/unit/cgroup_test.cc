@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -27,6 +28,31 @@ TEST(Cgroup, AHandleDoesNotLimitALaterCgroupAtItsPath) {
   EXPECT_EQ(earlier->limit(), 4096);
   EXPECT_NE(Cgroup::open(parent / "container")->limit(), 4096);
   std::filesystem::remove_all(parent);
+}
+
+// Bug 2025. The file of the claim differs between the versions of cgroups.
+TEST(Cgroup, AClaimStandsForAProcessThatCanOpenNoFile) {
+  for (const char* file : {"cgroup.kill", "memory.force_empty"}) {
+    const Path path = Path(testing::TempDir()) / fmt::format("claimed-{}", ::getpid());
+    make_fake_cgroup(path);
+    ASSERT_TRUE(write_file(path / file, ""));
+    EXPECT_FALSE(Cgroup::is_claimed(path));
+    const Result<Fd> claim = Cgroup::open(path)->claim();
+    ASSERT_TRUE(claim);
+
+    const pid_t child = ::fork();
+    if (child == 0) {
+      const rlimit none{};
+      ::setrlimit(RLIMIT_NOFILE, &none);
+      ::_exit(Cgroup::is_claimed(path) ? 0 : 1);
+    }
+    int status = -1;
+    ::waitpid(child, &status, 0);
+
+    EXPECT_EQ(status, 0) << file;
+    std::filesystem::remove_all(path);
+    EXPECT_FALSE(Cgroup::is_claimed(path));
+  }
 }
 
 }  // namespace

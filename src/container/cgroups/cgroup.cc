@@ -47,7 +47,8 @@ ino_t inode_of(const Path& path) {
 // A claim is a lock on a file that nobody can read. Any user could lock the directory.
 Result<Fd> open_claim(const Path& cgroup) {
   Result<Fd> file = open_file(cgroup / "memory.force_empty", O_WRONLY);
-  return file ? std::move(file) : open_file(cgroup / "cgroup.kill", O_WRONLY);
+  return file || file.error().code != ENOENT ? std::move(file)
+                                             : open_file(cgroup / "cgroup.kill", O_WRONLY);
 }
 
 // For a cgroup named PREFIX + unique_name_of(its maker), who claims it just after making it. Of a
@@ -102,9 +103,8 @@ Result<Cgroup> Cgroup::open(const Path& path) {
   return cgroup;
 }
 
-Result<Cgroup> Cgroup::create(std::string_view name, uint64_t limit) {
-  TRY_ASSIGN(const Path own, path_of(::getpid()));
-  TRY_ASSIGN(const Delegation delegation, Delegation::begin(own));
+Result<Cgroup> Cgroup::create(const Path& parent, std::string_view name, uint64_t limit) {
+  TRY_ASSIGN(const Delegation delegation, Delegation::begin(parent));
   const Path path = delegation.parent() / name;
   ::rmdir(path.c_str());  // In case a `run` with our pid was killed.
   if (::mkdir(path.c_str(), 0755) < 0) {
@@ -144,7 +144,7 @@ Result<Path> Cgroup::find(const Path& path, uint64_t id) {
 
 bool Cgroup::is_claimed(const Path& path) {
   const Result<Fd> lock = open_claim(path);
-  return lock && ::flock(lock->get(), LOCK_SH | LOCK_NB) < 0;
+  return lock ? ::flock(lock->get(), LOCK_SH | LOCK_NB) < 0 : lock.error().code != ENOENT;
 }
 
 uint64_t Cgroup::id() const {

@@ -49,8 +49,8 @@ class Cgroup {
   static constexpr uint64_t kUnlimited = uint64_t{1} << 56;
 
   static Result<Cgroup> open(const Path& path);
-  // Makes one inside the caller's own, with a hard limit and no swap.
-  static Result<Cgroup> create(std::string_view name, uint64_t limit);
+  // Makes one with a hard limit and no swap. The parent may have processes, such as the caller.
+  static Result<Cgroup> create(const Path& parent, std::string_view name, uint64_t limit);
 
   // The directory of a process's memory cgroup.
   static Result<Path> path_of(pid_t process);
@@ -58,6 +58,7 @@ class Cgroup {
   // id(). With an id of zero, the path is taken as it is.
   static Result<Path> find(const Path& path, uint64_t id);
   // Whether a `run` or an `attach` holds the claim on the cgroup at this path.
+  // In doubt it is, since the other answer gets a job killed.
   static bool is_claimed(const Path& path);
 
   const Path& path() const { return path_; }

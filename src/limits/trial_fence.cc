@@ -1,0 +1,59 @@
+#include "limits/trial_fence.h"
+
+#include <spdlog/spdlog.h>
+
+#include "container/cgroups/cgroup.h"
+#include "container/cgroups/cgroup_files.h"
+#include "container/cgroups/hierarchy.h"
+#include "os/run_to_end.h"
+
+namespace spillway::limits {
+namespace {
+
+constexpr std::array kHostUnits = {"init.scope", "system.slice", "user.slice", "machine.slice"};
+
+// An owner's own drop-in has a later name, and outranks it.
+Path drop_in_of(const Path& unit) {
+  return Path("/run/systemd/system") / (unit.string() + ".d") / "10-spillway-trial.conf";
+}
+
+Status reload_systemd() {
+  return run_to_end({"/bin/systemctl", "daemon-reload"});
+}
+
+}  // namespace
+
+Status close_host_units() {
+  for (const Path unit : kHostUnits) {
+    TRY(make_directories(drop_in_of(unit).parent_path()));
+    TRY(write_file(
+        drop_in_of(unit),
+        fmt::format("[{}]\nMemorySwapMax=0\n", unit.extension() == ".scope" ? "Scope" : "Slice")));
+  }
+  return reload_systemd();
+}
+
+void reopen_host_units() {
+  bool was_closed = false;
+  for (const Path unit : kHostUnits) {
+    was_closed |= ::unlink(drop_in_of(unit).c_str()) == 0;
+  }
+  if (const Status reloaded = was_closed ? reload_systemd() : Status(); !reloaded) {
+    spdlog::warn("the host's slices stay closed to swap: {}", reloaded.error().message);
+  }
+}
+
+Path parent_for_job(const Path& own) {
+  Path root = root_of_cgroups("memory");
+  for (Path above = own;
+       above.has_relative_path() && read_limit(above / kMemoryMax) == Cgroup::kUnlimited;
+       above = above.parent_path()) {
+    if (above.parent_path() == root && ::access(drop_in_of(above.filename()).c_str(), F_OK) == 0 &&
+        read_limit(above / kSwapMax) == 0) {
+      return root;
+    }
+  }
+  return own;
+}
+
+}  // namespace spillway::limits
