@@ -27,9 +27,9 @@ def _furnish(root, script):
     (root / "root/scene.sh").write_text(script)
 
 
-def check_scene(script, command, kernel="6.12", **options):
+def check_scene(script, command, kernel="6.12", packages=(), **options):
     text = "".join((HERE / name).read_text() for name in ("under_systemd.sh", script)) + command
-    status = run_in_debian(["jq", "libnbd-bin", "python3"], lambda root: _furnish(root, text), "bash /root/scene.sh",
-                           seconds=270, memory="2G", kernel=kernel, **options)
+    status = run_in_debian(["jq", "libnbd-bin", "python3", *packages], lambda root: _furnish(root, text),
+                           "bash /root/scene.sh", seconds=270, memory="2G", kernel=kernel, **options)
     known_failure_if(status == BUG_SHOWS)
     assert status == 0

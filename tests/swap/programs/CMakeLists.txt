@@ -14,6 +14,9 @@ target_link_libraries(growing_table PRIVATE program_kit)
 add_executable(hold_folder hold_folder.cc)
 target_link_libraries(hold_folder PRIVATE program_kit)
 
+add_executable(near_the_total near_the_total.cc)
+target_link_libraries(near_the_total PRIVATE program_kit)
+
 add_executable(page_checker page_checker.cc)
 target_link_libraries(page_checker PRIVATE program_kit)
 

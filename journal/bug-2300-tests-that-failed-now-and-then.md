@@ -1,4 +1,4 @@
-# Bug 2190: tests that failed now and then for no fault of the product
+# Bug 2300: tests that failed now and then for no fault of the product
 
 Status: fixed, but for one whose cause is not known. Found by: whole runs of CI, and repeats on busy cores.
 
