@@ -1,5 +1,7 @@
 #include "volume/refills.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace spillway {
@@ -23,6 +25,7 @@ constexpr size_t kMostRefillsPastTheLimit = 2;
 
 constexpr Duration kRestAfterFailedFetch = 10s;
 constexpr unsigned kMostRefusals = 3;
+constexpr Duration kCrowdingReportInterval = 60s;
 
 }  // namespace
 
@@ -92,6 +95,7 @@ bool Refills::conclude(const Refill& refill) {
   if (refill.stage() == Refill::Stage::kDone) {
     failing_until_ = {};
     stripe->refusals = 0;
+    report_crowding(*stripe);
     return stripe->is_degraded();
   }
   if (refill.stage() == Refill::Stage::kFailed || ++stripe->refusals == kMostRefusals) {
@@ -99,6 +103,18 @@ bool Refills::conclude(const Refill& refill) {
     stripe->refusals = 0;
   }
   return true;
+}
+
+void Refills::report_crowding(const Stripe& stripe) {
+  const bool is_crowded = stripe.tier == Tier::kSaved && !stripe.is_degraded() &&
+                          stripe.shape() == context_.options.protection;
+  if (is_crowded && context_.now() >= next_report_at_) {
+    next_report_at_ = context_.now() + kCrowdingReportInterval;
+    spdlog::warn(
+        "{}: too few racks have room, so new copies share racks or a zone. `spillway top "
+        "--cluster` shows who could lend more",
+        context_.options.name);
+  }
 }
 
 size_t Refills::most_refills() const {

@@ -36,6 +36,7 @@ class Refills {
   };
 
   bool conclude(const Refill& refill);
+  void report_crowding(const Stripe& stripe);
   bool is_open(const Seat& seat) const;
   size_t most_refills() const;
   bool fill(const Seat& seat, Planner::Spacing spacing, size_t most_each);
@@ -54,6 +55,7 @@ class Refills {
   Instant failing_until_{};
   bool lacks_heirs_ = false;
   Instant next_search_at_{};
+  Instant next_report_at_{};
 
   PlacementHistory history_;
   std::optional<Survey> survey_;

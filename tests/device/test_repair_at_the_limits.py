@@ -119,3 +119,17 @@ def test_last_copies_keep_to_the_repair_rate(start_cluster, start_device):
     assert is_whole_in_time(device)
     assert_same(device.read(), data)
     known_failure_if(copied > 32 * MIB)
+
+
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 2118: no heir takes the place of local disk")
+def test_pages_leave_local_disk_for_the_one_donor_that_they_lack(start_cluster, start_device):
+    home, full, empty = start_cluster(hosts=3, lend="20M", slab="1M").hosts
+    empty.lend("0")
+    device = start_device(home, 18 * MIB)
+    data = device.fill()
+    assert full.lent_bytes() == device.status()["disk_bytes"] == device.size
+    empty.lend("4G")
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: device.status()["disk_bytes"] == 0, "donors hold both copies")
+    assert_same(device.read(), data)
+    known_failure_if(device.status()["disk_bytes"] > 0)

@@ -15,7 +15,7 @@ pytestmark = [pytest.mark.swap, pytest.mark.long, pytest.mark.timeout(900)]
 # For each line of input it maps and unmaps some memory, as any allocator does.
 JOB = """
 import mmap, random, sys
-heap = mmap.mmap(-1, 192 << 20, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
+heap = mmap.mmap(-1, 384 << 20, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
 heap.madvise(mmap.MADV_NOHUGEPAGE)
 pages = random.sample(range(len(heap) >> 12), len(heap) >> 12)
 for page in pages:
