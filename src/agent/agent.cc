@@ -333,6 +333,9 @@ void Agent::obey(const Message& request, const ControlServer::Reply& reply) {
   if (const auto* container = std::get_if<DetachRequest>(&request)) {
     return detach(*container, answer_with<Detached>(reply));
   }
+  if (std::holds_alternative<SwapRequest>(request)) {
+    return swap_->need_swap(answer_with<SwapIsOn>(reply));
+  }
   if (const auto* forget = std::get_if<ForgetRequest>(&request)) {
     Forgotten done{.releases = roster_->reaper().sign_releases(forget->volumes)};
     for (const VolumeId volume : forget->volumes) {

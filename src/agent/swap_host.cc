@@ -101,7 +101,12 @@ swap::Settings SwapHost::in_force() const {
 }
 
 std::vector<std::string> SwapHost::holds_back(const swap::Settings& wanted) const {
-  return is_ours() ? in_force().changes_in(wanted) : std::vector<std::string>();
+  if (is_ours()) {
+    return in_force().changes_in(wanted);
+  }
+  const Result<swap::Settings> present = swap::folder::read_settings();
+  return present && present->is_of_the_same_host_as(settings_) ? std::vector<std::string>{"socket"}
+                                                               : std::vector<std::string>();
 }
 
 bool SwapHost::lacks_server() const {

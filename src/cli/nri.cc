@@ -30,8 +30,11 @@ Result<AgentConfig> read_settings(const Path& file) {
 nri::NodeSettings node_settings_in(const AgentConfig& config) {
   using enum AttachScope::Pods;
   const AttachScope::Pods pods = config.attach_scope.pods;
+  // A swap that is in use keeps the protection that it was made with.
+  const Result<swap::Settings> swap = swap::folder::read_settings();
+  const Protection wanted = config.terms.protection;
   return {.total_multiple = config.total_multiple,
-          .protection = config.terms.protection,
+          .protection = swap ? swap->protection().value_or(wanted) : wanted,
           .pages_guaranteed = pods == kGuaranteed || pods == kAll,
           .pages_burstable = pods == kBurstable || pods == kAll};
 }
@@ -59,6 +62,7 @@ Result<int> run_plugin(const NriOptions& options) {
   };
   const nri::Node node{.settings = settings,
                        .has_swap = [] { return swap::folder::has(swap::folder::kOn); },
+                       .ask_for_swap = [&] { notifier.ask_for_swap(); },
                        .on_start = std::bind_front(&nri::AgentNotifier::tell, &notifier),
                        .shown_limits = config.socket.parent_path() / "limits"};
   for (std::string last_reason;; std::this_thread::sleep_for(kRuntimeRetryInterval)) {

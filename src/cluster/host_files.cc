@@ -6,6 +6,7 @@
 #include <array>
 #include <nlohmann/json.hpp>
 #include <random>
+#include <sstream>
 
 #include "base/text.h"
 #include "membership/serf.h"
@@ -30,6 +31,16 @@ class Addresses {
     std::random_device random;
     first_ = std::uniform_int_distribution<uint32_t>(1 << 16, (255 << 16) - kMaxHosts)(random);
     port_ = std::uniform_int_distribution<uint32_t>(20000, 32000)(random);
+  }
+
+  // Those that save() has written there, or else new ones.
+  static Addresses load(const Path& file) {
+    Addresses saved;
+    std::istringstream text(read_file(file).value_or(""));
+    return text >> saved.first_ >> saved.port_ ? saved : Addresses();
+  }
+  Status save(const Path& file) const {
+    return write_file(file, fmt::format("{} {}\n", first_, port_));
   }
 
   std::string listen(uint32_t host) const { return format(host, port_); }
@@ -197,10 +208,13 @@ HostFiles files_of(const Path& directory, size_t host) {
 
 }  // namespace
 
-Result<std::vector<HostFiles>> write_cluster(const ClusterPlan& plan) {
+Result<std::vector<HostFiles>> write_cluster(const ClusterPlan& plan, Identity identity) {
   TRY(check_plan(plan));
   TRY(make_own_directory(plan.directory));
-  const Addresses addresses;
+  const Path address_file = plan.directory / "addresses";
+  const Addresses addresses =
+      identity == Identity::kKept ? Addresses::load(address_file) : Addresses();
+  TRY(addresses.save(address_file));
   const std::string shared = shared_settings(plan, addresses);
   std::vector<HostFiles> hosts;
   for (uint32_t host = 0; host < plan.hosts; ++host) {
@@ -213,7 +227,7 @@ Result<std::vector<HostFiles>> write_cluster(const ClusterPlan& plan) {
       ::unlink((files.directory / "disk" / kSerfRollFile).c_str());  // An earlier cluster's.
     }
   }
-  TRY(write_secret(plan.directory / "secret"));
+  TRY(identity == Identity::kKept ? Status() : write_secret(plan.directory / "secret"));
   link_shared_tables(plan.directory);
   return hosts;
 }

@@ -38,8 +38,11 @@ struct HostFiles {
   Path serf_log() const { return directory / "serf.log"; }
 };
 
-// Makes a fresh secret, chooses addresses and writes every host's configuration.
-Result<std::vector<HostFiles>> write_cluster(const ClusterPlan& plan);
+// Whether the hosts get a fresh secret and new addresses, or those of the directory's last cluster.
+enum class Identity : uint8_t { kNew, kKept };
+
+// Writes every host's configuration.
+Result<std::vector<HostFiles>> write_cluster(const ClusterPlan& plan, Identity identity);
 
 // Frees what write_cluster() put outside the directory.
 void remove_shared_tables(const Path& directory);

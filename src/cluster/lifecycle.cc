@@ -141,10 +141,15 @@ Status start_cluster(const ClusterPlan& plan) {
         "a cluster is already running in {0}; stop it with `spillway cluster down --dir {0}`",
         plan.directory.string());
   }
-  TRY_ASSIGN(const std::vector<HostFiles> hosts, write_cluster(plan));
-  stop_memory_keeper(plan.directory);
-  // Without the privilege for this, an agent's slabs end with it.
-  std::ignore = start_memory_keeper(plan.directory, hosts);
+  // Then the agents have died, and the cluster was never taken down. Borrowers may be waiting for
+  // it.
+  const bool resumes = has_memory_keeper(plan.directory);
+  TRY_ASSIGN(const std::vector<HostFiles> hosts,
+             write_cluster(plan, resumes ? Identity::kKept : Identity::kNew));
+  if (!resumes) {
+    // Without the privilege for this, an agent's slabs end with it.
+    std::ignore = start_memory_keeper(plan.directory, hosts);
+  }
   Launch launch(hosts);
   Status status = plan.serf ? launch.start_serf_agents() : Status();
   if (status) {
@@ -152,6 +157,8 @@ Status start_cluster(const ClusterPlan& plan) {
   }
   if (!status) {
     launch.abandon();
+  }
+  if (!status && !resumes) {
     stop_memory_keeper(plan.directory);
     remove_shared_tables(plan.directory);
   }

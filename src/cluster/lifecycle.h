@@ -5,7 +5,8 @@
 namespace spillway {
 
 // Starts an agent for each host, detached, and returns when all serve and know each other. If one
-// fails, the others are stopped and the error quotes its log.
+// fails, the others are stopped and the error quotes its log. A cluster whose agents have all died
+// is resumed, with its addresses, its secret and its slabs.
 Status start_cluster(const ClusterPlan& plan);
 
 // Stops the directory's agents, also paused and restarted ones, and returns when they are gone.

@@ -73,6 +73,10 @@ Status start_memory_keeper(const Path& directory, const std::vector<HostFiles>& 
   return {};
 }
 
+bool has_memory_keeper(const Path& directory) {
+  return pid_file_owner(directory / kKeepersPidFile).has_value();
+}
+
 void stop_memory_keeper(const Path& directory) {
   if (const std::optional<pid_t> keeper = pid_file_owner(directory / kKeepersPidFile)) {
     stop_daemons({*keeper});

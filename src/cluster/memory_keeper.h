@@ -11,6 +11,7 @@ namespace spillway {
 // the cluster's processes have ended, however they did. The keeper also ends if its pid file is
 // removed.
 Status start_memory_keeper(const Path& directory, const std::vector<HostFiles>& hosts);
+bool has_memory_keeper(const Path& directory);
 void stop_memory_keeper(const Path& directory);
 
 }  // namespace spillway

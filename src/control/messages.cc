@@ -15,7 +15,7 @@ constexpr std::array<std::string_view, std::variant_size_v<Message>> kTypeNames 
     "refusal",      "status",   "lend",     "drain",     "reclaim",      "host",
     "reclaimed",    "borrow",   "terms",    "enrolment", "stats_wanted", "stats",
     "repair_share", "attach",   "attached", "reload",    "loan",         "loan_grant",
-    "detach",       "detached", "forget",   "forgotten"};
+    "detach",       "detached", "forget",   "forgotten", "swap",         "swap_is_on"};
 
 // Each describe() lists a type's fields once, for writing and reading alike.
 template <typename T>

@@ -72,6 +72,11 @@ struct DetachRequest {
 
 struct Detached {};
 
+// Has the agent turn swap on, for a container that cannot be created without. Answered by SwapIsOn.
+struct SwapRequest {};
+
+struct SwapIsOn {};
+
 // The operator's word that these volumes of a host are dead. Answered by Forgotten.
 struct ForgetRequest {
   std::string host;
@@ -213,7 +218,7 @@ using Message =
     std::variant<Refusal, StatusRequest, LendRequest, DrainRequest, ReclaimRequest, HostStatus,
                  ReclaimReport, BorrowRequest, Terms, Enrolment, StatsRequest, VolumeStats,
                  RepairShare, AttachRequest, Attached, ReloadRequest, LocalLoan, LoanGrant,
-                 DetachRequest, Detached, ForgetRequest, Forgotten>;
+                 DetachRequest, Detached, ForgetRequest, Forgotten, SwapRequest, SwapIsOn>;
 
 // One line, with its newline.
 std::string encode_message(const Message& message);

@@ -10,33 +10,45 @@
 namespace spillway::limits {
 namespace {
 
-// Empty unless the cgroup's pages do not fit its limit.
-std::string describe_if_full(const Path& path, uint64_t returning_bytes) {
+struct Excess {
+  uint64_t bytes = 0;  // Zero if the cgroup's pages fit its limit.
+  std::string remedy;
+};
+
+Excess excess_of(const Path& path, uint64_t returning_bytes) {
   const Result<Cgroup> cgroup = Cgroup::open(path);
   const Result<Meter> meter = cgroup ? Meter::open(*cgroup) : cgroup.error();
   if (!meter) {
-    return "";
+    return {};
   }
   const Usage usage = meter->usage();
   const uint64_t limit = cgroup->limit().value_or(Cgroup::kUnlimited);
   const uint64_t needed = room_needed_by(*cgroup, usage);
-  if (usage.swapped == 0 || needed <= limit + minus_or_zero(usage.swapped, returning_bytes)) {
-    return "";
+  const uint64_t room = limit + minus_or_zero(usage.swapped, returning_bytes);
+  if (usage.swapped == 0 || needed <= room) {
+    return {};
   }
-  return fmt::format(
-      "the cgroup {} has {} in swap and a limit of {}: raise its {} above {}, or end its processes",
-      path.string(), format_size(usage.swapped), format_size(limit),
-      cgroup->limit_file().filename().string(), format_size(needed));
+  return {needed - room,
+          fmt::format("the cgroup {} has {} in swap and a limit of {}: raise its {} above {}, or "
+                      "end its processes",
+                      path.string(), format_size(usage.swapped), format_size(limit),
+                      cgroup->limit_file().filename().string(), format_size(needed))};
 }
 
-Status check_pages_fit(const std::vector<Path>& cgroups, uint64_t returning_bytes) {
+Status check_pages_fit(const std::vector<Path>& cgroups, uint64_t returning_bytes,
+                       uint64_t room_elsewhere = 0) {
   std::vector<std::string> causes;
+  uint64_t excess_bytes = 0;
   for (const Path& cgroup : cgroups) {
-    if (std::string cause = describe_if_full(cgroup, returning_bytes); !cause.empty()) {
-      causes.push_back(std::move(cause));
+    if (Excess excess = excess_of(cgroup, returning_bytes); excess.bytes != 0) {
+      excess_bytes += excess.bytes;
+      causes.push_back(std::move(excess.remedy));
     }
   }
-  return causes.empty() ? Status() : failure("{}; then try again", fmt::join(causes, "; "));
+  // Twice, since more leaves than has to, and pages that come back keep their slots.
+  return 2 * excess_bytes <= room_elsewhere
+             ? Status()
+             : failure("{}; then try again", fmt::join(causes, "; "));
 }
 
 }  // namespace
@@ -48,11 +60,11 @@ uint64_t room_needed_by(const Cgroup& cgroup, const Usage& usage) {
          std::min(parts.locked, minus_or_zero(parts.files, parts.shared + parts.page_cache));
 }
 
-Status check_pages_fit_their_cgroups() {
+Status check_pages_fit_their_cgroups(uint64_t room_elsewhere) {
   const auto keeps_its_limit = [](const Path& cgroup) {
     return !read_label(cgroup).value_or(Label()).is_job();
   };
-  return check_pages_fit(find_cgroups(keeps_its_limit), UINT64_MAX);
+  return check_pages_fit(find_cgroups(keeps_its_limit), UINT64_MAX, room_elsewhere);
 }
 
 Status check_pages_fit_present_limits(uint64_t returning_bytes) {

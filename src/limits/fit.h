@@ -14,8 +14,9 @@ namespace spillway::limits {
 // can.
 uint64_t room_needed_by(const Cgroup& cgroup, const Usage& usage);
 
-// If all come home, after lift_all_holds().
-Status check_pages_fit_their_cgroups();
+// If all come home, after lift_all_holds(). Those that do not fit may go on to other swap areas, if
+// those have ample room.
+Status check_pages_fit_their_cgroups(uint64_t room_elsewhere = 0);
 
 // If no more than `returning_bytes` do, and nothing is lifted.
 Status check_pages_fit_present_limits(uint64_t returning_bytes);

@@ -25,12 +25,24 @@ void AgentNotifier::tell(const StartedContainer& container) {
   has_news_.notify_one();
 }
 
+void AgentNotifier::ask_for_swap() {
+  const std::lock_guard lock(mutex_);
+  wants_swap_ = true;
+  has_news_.notify_one();
+}
+
 void AgentNotifier::work(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  while (has_news_.wait(lock, stop, [this] { return !untold_.empty(); }) &&
+  while (has_news_.wait(lock, stop, [this] { return wants_swap_ || !untold_.empty(); }) &&
          !stop.stop_requested()) {
     auto requests = std::exchange(untold_, {});
+    const bool asks_for_swap = std::exchange(wants_swap_, false);
     lock.unlock();
+    if (asks_for_swap) {
+      if (const Result<SwapIsOn> on = ask_agent<SwapIsOn>(agent_socket_, SwapRequest{}); !on) {
+        spdlog::warn("a pod waits for swap: {}", on.error().message);
+      }
+    }
     std::erase_if(requests, [this](const auto& entry) { return is_done_with(entry.second); });
     if (!requests.empty()) {
       std::this_thread::sleep_for(kReconnectInterval);

@@ -17,6 +17,8 @@ class AgentNotifier {
   explicit AgentNotifier(Path agent_socket);
 
   void tell(const StartedContainer& container);
+  // Asks once. An agent that is away turns swap on when it starts.
+  void ask_for_swap();
 
  private:
   void work(const std::stop_token& stop);
@@ -26,6 +28,7 @@ class AgentNotifier {
   std::mutex mutex_;
   std::condition_variable_any has_news_;
   std::map<uint64_t, AttachRequest> untold_;  // By the ids of their cgroups.
+  bool wants_swap_ = false;
   std::jthread thread_;
 };
 

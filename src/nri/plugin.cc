@@ -90,7 +90,11 @@ Status show_total(const wire::Container& container, const Grant& grant, const Pa
 Result<std::string> create(const Node& node, const wire::ContainerEvent& event) {
   const NodeSettings settings = node.settings();
   const Applicant applicant = applicant_of(event.pod(), event.container());
-  TRY(check_application(applicant, settings, node.has_swap()));
+  TRY(check_application(applicant, settings, /*has_swap=*/true));
+  if (const Status fit = check_application(applicant, settings, node.has_swap()); !fit) {
+    node.ask_for_swap();  // The kubelet tries again.
+    return fit.error();
+  }
   wire::Creation creation;
   if (const std::optional<Grant> grant = grant_for(applicant, settings)) {
     wire::Creation::Adjustment& adjustment = *creation.mutable_adjustment();
@@ -101,6 +105,23 @@ Result<std::string> create(const Node& node, const wire::ContainerEvent& event) 
   return creation.SerializeAsString();
 }
 
+// An earlier release wrote allowances to the cgroup alone, and its containers may be using them.
+uint64_t allowance_in_cgroup(const wire::Container& container) {
+  const Result<Path> cgroup = Cgroup::path_of(static_cast<pid_t>(container.pid()));
+  return cgroup ? to_number(read_file(*cgroup / kAllowanceFile).value_or("0")) : 0;
+}
+
+// One that the plugin would have refused runs unpaged, unless it has an allowance already.
+std::optional<Grant> late_grant_for(const Applicant& applicant, const wire::Container& container,
+                                    const NodeSettings& settings) {
+  const Status fit = check_application(applicant, settings, /*has_swap=*/true);
+  if (!fit && recorded_allowance(container) == "0" && allowance_in_cgroup(container) == 0) {
+    spdlog::warn("{} gets no allowance: {}", container.name(), fit.error().message);
+    return std::nullopt;
+  }
+  return grant_for(applicant, settings);
+}
+
 // With each resize the kubelet sends its own allowance again, which is usually zero.
 std::string resize(const Node& node, const wire::ContainerEvent& event) {
   Applicant applicant = applicant_of(event.pod(), event.container());
@@ -108,7 +129,8 @@ std::string resize(const Node& node, const wire::ContainerEvent& event) {
     applicant.limit = limit;
   }
   wire::Updates updates;
-  if (const std::optional<Grant> grant = grant_for(applicant, node.settings())) {
+  if (const std::optional<Grant> grant =
+          late_grant_for(applicant, event.container(), node.settings())) {
     add_update(event.container(), *grant, updates);
   }
   return updates.SerializeAsString();
@@ -120,18 +142,13 @@ void report_start(const Node& node, const wire::Pod& pod, const wire::Container&
   }
   std::error_code absent;  // Its mounts keep the files.
   std::filesystem::remove_all(node.shown_limits / container.id(), absent);
-  const std::optional<Grant> grant = grant_for(applicant_of(pod, container), node.settings());
+  const std::optional<Grant> grant =
+      late_grant_for(applicant_of(pod, container), container, node.settings());
   if (grant ? grant->allowance != 0 : recorded_allowance(container) != "0") {
     node.on_start({.process = static_cast<pid_t>(container.pid()),
                    .names = names_of(pod, container),
                    .resident = grant ? grant->resident : 0});
   }
-}
-
-// An earlier release wrote allowances to the cgroup alone, and its containers may be using them.
-uint64_t allowance_in_cgroup(const wire::Container& container) {
-  const Result<Path> cgroup = Cgroup::path_of(static_cast<pid_t>(container.pid()));
-  return cgroup ? to_number(read_file(*cgroup / kAllowanceFile).value_or("0")) : 0;
 }
 
 // Containers that were created or resized while no plugin was connected get their allowances now.
@@ -143,7 +160,7 @@ wire::Updates catch_up(const Node& node, const wire::Inventory& inventory) {
     if (pod == inventory.pods().end() || container.state() == wire::Container::STOPPED) {
       continue;
     }
-    std::optional<Grant> grant = grant_for(applicant_of(*pod, container), settings);
+    std::optional<Grant> grant = late_grant_for(applicant_of(*pod, container), container, settings);
     if (grant && grant->allowance != 0 && recorded_allowance(container) == "0") {
       spdlog::info("{} gets its allowance late", names_of(*pod, container).full_name());
       grant->allowance = std::max(grant->allowance, allowance_in_cgroup(container));

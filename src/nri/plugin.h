@@ -19,6 +19,7 @@ struct StartedContainer {
 struct Node {
   std::function<NodeSettings()> settings;
   std::function<bool()> has_swap;
+  std::function<void()> ask_for_swap;
   std::function<void(const StartedContainer&)> on_start;
   Path shown_limits;  // For the files that a container reads as its limits, until it starts.
 };

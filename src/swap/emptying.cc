@@ -134,10 +134,7 @@ Status check_pages_can_come_home(const Devices& devices, Stranded stranded) {
   if (stranded == Stranded::kKeep && occupancy_of(nodes).used != 0) {
     TRY(await_pages_within_reach());
   }
-  // Pages that do not fit go on to any area that the host has besides.
-  if (count_areas() == nodes.size()) {
-    TRY(limits::check_pages_fit_their_cgroups());
-  }
+  TRY(limits::check_pages_fit_their_cgroups(occupancy_of(nodes).free_elsewhere));
   return check_pages_fit_the_host(nodes, stranded);
 }
 

@@ -44,6 +44,8 @@ struct Settings {
 
   // The names of the agent's settings in which `wanted` differs.
   std::vector<std::string> changes_in(const Settings& wanted) const;
+  // A machine is one real host, whatever that is called and wherever its agent listens.
+  bool is_of_the_same_host_as(const Settings& other) const { return !modelled && !other.modelled; }
   Result<Protection> protection() const;
   bool closes_version1_cgroups() const {
     return (!modelled || is_fenced_though_modelled) && !page_whole_host;

@@ -137,6 +137,17 @@ Result<bool> is_unused(const Settings& settings) {
 // Takes up a swap that exists. If its settings are outdated and nobody uses it, it is turned off.
 Status take_up(const Settings& wanted) {
   TRY_ASSIGN(Settings present, folder::read_settings());
+  if (present.is_of_the_same_host_as(wanted) && present.agent_socket != wanted.agent_socket &&
+      !connect_local(present.agent_socket, 0s)) {
+    if (!is_unused(present).value_or(false)) {
+      return failure(
+          "the swap is in use, and was made for the socket {}; set `socket` to that "
+          "again, or run `spillway swap off`",
+          present.agent_socket.string());
+    }
+    spdlog::info("making the swap anew, since the agent's socket has changed");
+    return turn_off_locked(Stranded::kKeep);
+  }
   if (present.agent_socket != wanted.agent_socket) {
     return failure(
         "a machine has one swap, and {} ({}) has it; stop that cluster, or run `spillway swap off`",

@@ -17,8 +17,9 @@ def check(*scenes):
 
 def test_attach_lets_go_only_of_what_fits_and_leaves_no_page_behind():
     assert check("start_lone_host", "attach_heeds_the_limit_of_the_slice", "attach_heeds_an_inner_limit",
-                 "attach_reads_small_files_in", "attach_lets_go_once_the_agent_is_back", "a_locked_file_takes_room") == 0
+                 "attach_reads_small_files_in", "attach_lets_go_once_the_agent_is_back", "a_locked_file_takes_room",
+                 "a_small_area_is_no_room") == 0
 
 
 def test_the_agent_outlasts_mishaps():
-    assert check("start_host_amid_a_reload") == 0
+    assert check("start_host_amid_a_reload", "the_swap_follows_the_agents_socket") == 0

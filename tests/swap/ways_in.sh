@@ -118,6 +118,45 @@ attach_lets_go_once_the_agent_is_back() {
   ends_with 0
 }
 
+# Bug 2126.
+a_small_area_is_no_room() {
+  say "beside a small area"
+  cgroup=$top/large
+  start_puppet in_cgroup large 96
+  perform "grow 56"
+  page_out_and_limit "$cgroup" 32
+  dd if=/dev/zero of=/var/tmp/own bs=1M count=4 && chmod 600 /var/tmp/own && mkswap /var/tmp/own
+  swapon /var/tmp/own
+  ! spillway swap off 2>/tmp/refusal || fail "the swap went off"
+  grep "$cgroup has" /tmp/refusal || fail "swap off says $(cat /tmp/refusal)"
+  swapoff /var/tmp/own
+  echo 96M >"$cgroup/memory.max"
+  perform check
+  ends_with 0
+}
+
+# restart_with_socket NAME
+restart_with_socket() {
+  agent=$(cat /var/tmp/host/agent.pid)
+  kill -USR2 "$agent"
+  await "! [ -e /proc/$agent/exe ]"
+  sed -i "s/^socket = .*/socket = \"$1\"/" /var/tmp/host/agent.toml
+  export SPILLWAY_AGENT="/var/tmp/host/$1"
+  start_agent
+}
+
+# Bug 2151.
+the_swap_follows_the_agents_socket() {
+  say "another socket"
+  restart_with_socket second.sock
+  start_run --memory 64M
+  restart_with_socket third.sock
+  spillway status | grep "old socket until" || fail "the status says nothing of it"
+  spillway run --memory 64M -- true 2>&1 | grep "made for the socket.*second.sock" || fail "it was not refused"
+  perform check
+  ends_with 0
+}
+
 # Bug 2029. The lock keeps the agent from turning swap on.
 start_host_amid_a_reload() {
   flock /run/spillway-swap.lock sh -c 'touch /run/locked; until [ -e /run/unlock ]; do usleep 50000; done' &
