@@ -23,7 +23,7 @@ After two such standstills the command took the server for hung, stopped it, and
 | The end of a shutdown does | As for `swap recover`, and see [bug 1231](bug-1231-shutdown-took-a-pods-pages.md). |
 | One of those four stops the server, and fails all requests | Its own conditions, a second standstill, and the servers' own report that they cannot start. A failed attempt to start one used to be enough. |
 | A loop device has lost server, standby and agent | The kernel has ended its connection, and fails the reads itself. Spillway used to end it whenever it could not copy the agent's descriptors, for whatever reason. |
-| The server frees all slabs and exits | `/proc/swaps` was read, and lists none of its devices. An area whose folder could not be listed used to be overlooked, and so did one whose file in `/dev` had been deleted. |
+| The server frees all slabs and exits | `/proc/swaps` was read, and lists none of its devices, while [none can come on](bug-2190-area-came-on-behind-swap-off.md). An area whose folder could not be listed used to be overlooked, and so did one whose file in `/dev` had been deleted. |
 
 A process *has* a page if it is its own, or in a tmpfs file that it maps or has open. One that cannot be examined counts as having one.
 

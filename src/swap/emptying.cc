@@ -63,6 +63,18 @@ Status await_pages_within_reach() {
   return {};
 }
 
+// After this, and while the folder is locked, no area comes on.
+Status await_end_of_other_switching() {
+  TRY(end_renewal());
+  for (const Instant deadline = monotonic_now() + kSwapOffPatience; is_an_area_coming_on();
+       std::this_thread::sleep_for(10ms)) {
+    if (monotonic_now() > deadline) {
+      return failure("an area has been coming on for {} s; try again", kSwapOffPatience / 1s);
+    }
+  }
+  return {};
+}
+
 Status check_may_give_up(Stranded stranded) {
   if (stranded == Stranded::kLose) {
     return {};
@@ -139,8 +151,9 @@ Status check_pages_can_come_home(const Devices& devices, Stranded stranded) {
 }
 
 Status bring_pages_home(const Devices& devices, Stranded stranded) {
+  const bool may_come_on = is_renewing() || is_an_area_coming_on();
   TRY_ASSIGN(const std::vector<Path> nodes, nodes_that_are_on(devices));
-  if (nodes.empty() && !is_renewing()) {
+  if (nodes.empty() && !may_come_on) {
     return {};
   }
   // A failure here proves nothing. A loop device that has died for good fails its reads itself.
@@ -150,10 +163,10 @@ Status bring_pages_home(const Devices& devices, Stranded stranded) {
   if (folder::has(folder::kClosed)) {
     TRY(fail_all_requests(devices));  // A command that had given them all up was killed.
   }
-  if (!end_renewal()) {
-    // It waits for the same pages as we are about to, and then turns its areas on again.
+  if (!await_end_of_other_switching()) {
+    // That waits for the same pages as we are about to, and then turns its areas on again.
     TRY(empty_areas(devices, stranded));
-    TRY(end_renewal());
+    TRY(await_end_of_other_switching());
   }
   return empty_areas(devices, stranded);
 }

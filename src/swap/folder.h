@@ -24,6 +24,8 @@ inline const Path kSettled = kRoot / "settled";
 inline const Path kOffPid = kRoot / "off.pid";
 // Likewise, while it wants the reads to fail whose pages are out of reach.
 inline const Path kForcePid = kRoot / "force.pid";
+// Has a shared flock for as long as the kernel may be turning an area on.
+inline const Path kComingOn = kRoot / "coming-on.lock";
 // Says which process has a DescriptorKeeper, and which descriptors that has.
 inline const Path kKept = kRoot / "kept";
 // Exists if sweeps cannot read the kernel's tables.

@@ -1,5 +1,7 @@
 #include "swap/kernel_swap.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/swap.h>
 #include <sys/wait.h>
@@ -10,6 +12,7 @@
 #include "base/size.h"
 #include "base/text.h"
 #include "os/pidfd.h"
+#include "swap/folder.h"
 
 namespace spillway::swap {
 namespace {
@@ -69,8 +72,8 @@ std::string counts_of(const Path& node, const char* file) {
   return read_file(Path("/sys/class/block") / node.filename() / file).value_or("");
 }
 
-// Gives the pidfd of a child that exits with what `call` returns.
-Result<Fd> call_in_child(const std::function<int()>& call) {
+// Gives the pidfd of a child that exits with what `call` returns. It has no descriptor but `kept`.
+Result<Fd> call_in_child(const std::function<int()>& call, const Fd& kept = {}) {
   const pid_t child = ::fork();
   if (child < 0) {
     return errno_failure("start a process to switch a swap area");
@@ -78,7 +81,8 @@ Result<Fd> call_in_child(const std::function<int()>& call) {
   if (child == 0) {
     // Or the area could go off after a later command had found it on.
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-    ::closefrom(0);  // It may outlive its parent, and must not hold that one's locks or pipes.
+    // It may outlive its parent, and must not hold that one's locks or pipes.
+    ::closefrom(::dup2(kept.get(), 0) == 0 ? 1 : 0);
     ::_exit(call());
   }
   return open_pidfd(child);
@@ -132,13 +136,22 @@ Status swap_on(const Path& node, Contents contents) {
   }
   const int flags = SWAP_FLAG_PREFER | kHighestPriority | SWAP_FLAG_DISCARD |
                     (contents == Contents::kDiscard ? 0 : kSwapFlagDiscardPages);
+  TRY_ASSIGN(const Fd mark, open_file(folder::kComingOn, O_RDONLY | O_CREAT, 0600));
+  if (TEMP_FAILURE_RETRY(::flock(mark.get(), LOCK_SH)) != 0) {
+    return errno_failure("lock {}", folder::kComingOn.string());
+  }
   TRY_ASSIGN(const Fd child,
-             call_in_child([&] { return ::swapon(node.c_str(), flags) == 0 ? 0 : errno; }));
+             call_in_child([&] { return ::swapon(node.c_str(), flags) == 0 ? 0 : errno; }, mark));
   while (!await_exit(child, kSwapOnCheckInterval) && !used_bytes(node).value_or({})) {
   }
   const int problem = outcome_of(child).value_or(0);
   return problem == 0 ? Status()
                       : error_from_errno(problem, fmt::format("turn on swap on {}", node.string()));
+}
+
+bool is_an_area_coming_on() {
+  const Result<Fd> mark = open_file(folder::kComingOn, O_RDONLY);
+  return mark ? ::flock(mark->get(), LOCK_EX | LOCK_NB) != 0 : mark.error().code != ENOENT;
 }
 
 // All at once, so that no page which comes back from one area is sent to another.

@@ -32,6 +32,9 @@ enum class Contents : uint8_t { kIgnore, kDiscard };
 // Turns an area on, ahead of any other swap that the host has. One that is on already is fine.
 Status swap_on(const Path& node, Contents contents = Contents::kIgnore);
 
+// No kill ends that call, so an area can come on after whoever wanted it has died. In doubt one is.
+bool is_an_area_coming_on();
+
 // Turns areas off, which reads all their pages back. That can wait uninterruptibly for as long as
 // a donor is silent, so child processes do it. Destroying this, or the death of the calling
 // thread, asks them to leave the areas on.

@@ -63,14 +63,35 @@ pages_that_nobody_has_are_given_up() {
   expect_areas_removed_by spillway swap off --force-if-unused
 }
 
-# Bug 2004. No signal wakes a frozen server, and its pages are all on healthy donors.
-force_spares_the_pages_of_a_frozen_server() {
-  start_checker holder hold anonymous 24 paged
+freeze_server() {
   await_successor none
-  mkdir "$top/frozen"
+  mkdir -p "$top/frozen"
   echo "$server" >"$top/frozen/cgroup.procs"
   echo 1 >"$top/frozen/cgroup.freeze"
   await "grep -q 'frozen 1' $top/frozen/cgroup.events"
+}
+
+# Bug 2190. The call of a killed command waits for the server, and would then turn an area on.
+an_area_that_is_coming_on_is_waited_for() {
+  paged true
+  kill_hosts host0
+  awk '/^\/dev/ {print $1}' /proc/swaps | xargs swapoff
+  freeze_server
+  spillway swap recover &
+  await "cat /proc/[0-9]*/stack | grep -q sys_swapon"
+  kill -KILL $!
+  spillway swap off &
+  sleep 3
+  [ ! -e "$SWAP/closed" ] || fail "it has told the server to free all pages"
+  echo 0 >"$top/frozen/cgroup.freeze"
+  wait $! || fail "swap off has failed"
+  ! grep ^/dev /proc/swaps || fail "an area is still on"
+}
+
+# Bug 2004. No signal wakes a frozen server, and its pages are all on healthy donors.
+force_spares_the_pages_of_a_frozen_server() {
+  start_checker holder hold anonymous 24 paged
+  freeze_server
   ! spillway swap off --force || fail "it has turned the swap off"
   echo 0 >"$top/frozen/cgroup.freeze"
   finish_checker holder 0

@@ -23,3 +23,7 @@ def test_only_force_takes_a_bystanders_pages():
 
 def test_force_needs_the_servers_word_that_pages_are_out_of_reach():
     assert check("force_spares_the_pages_of_a_frozen_server; pages_that_nobody_has_are_given_up") == 0
+
+
+def test_swap_off_waits_for_an_area_that_a_killed_command_is_turning_on():
+    assert check("an_area_that_is_coming_on_is_waited_for") == 0

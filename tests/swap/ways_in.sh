@@ -118,6 +118,24 @@ attach_lets_go_once_the_agent_is_back() {
   ends_with 0
 }
 
+# Bug 2128. A signal that it had taken would be pending until the stop ended.
+attach_may_ignore_a_hangup() {
+  say "a hangup under nohup"
+  cgroup=$top/lasting-session
+  start_puppet in_cgroup lasting-session 96
+  trap '' HUP
+  start_attach
+  trap - HUP
+  kill -STOP "$attach"
+  await "grep -q '^State:.T' /proc/$attach/status"
+  kill -HUP "$attach"
+  grep -q '^ShdPnd:.*0$' "/proc/$attach/status" || fail "it has taken the signal"
+  kill -CONT "$attach"
+  kill "$attach"
+  expect_all_resident
+  ends_with 0
+}
+
 # Bug 2126.
 a_small_area_is_no_room() {
   say "beside a small area"
