@@ -63,10 +63,11 @@ the_tier_is_charged() {
 
 # With `compressed_tier = true`. Even compressed, these pages are too many for the limit.
 the_tier_does_not_fill_the_limit() {
-  head -c 2000000 /dev/urandom | od -An -v -tx1 | tr -d ' \n' >/tmp/part
+  { head -c 1800 /dev/urandom && head -c 2296 /dev/zero; } >/tmp/part
+  for _ in $(seq 10); do cat /tmp/part /tmp/part >/tmp/twice && mv /tmp/twice /tmp/part; done
   # shellcheck disable=SC2016
   spillway run --memory 64M --total 264M -- sh -ec '
     for _ in $(seq 50); do cat /tmp/part; done >/dev/shm/text
-    dd if=/dev/shm/text bs=4000000 count=1 status=none | cmp - /tmp/part
+    dd if=/dev/shm/text bs=4M count=1 status=none | cmp - /tmp/part
     rm /dev/shm/text' || fail "the job did not end well within its total"
 }
