@@ -62,7 +62,7 @@ Shootdowns fell by a factor of 2.4 to 11. In the next table the host took 14 to 
 | H2 | 29.2 (62) | 31.7 (135) | 27.5 (31) | 28.1 (53) |
 | DuckDB | 26.3 (33) | 27.0 (35) | 27.2 (26) | 39.9* (35) |
 
-Larger fetches and the joining of busy regions were kept. The next three columns also hold writes under way to 32 MiB.
+Larger fetches were kept, and so was the joining of busy regions until [bug 2012](bug-2012-joined-memory-counts-twice-after-a-fork.md). The next three columns also hold writes under way to 32 MiB.
 
 | | the prototype | no optional joins above 20,000 faults a second | joins at any time | the second, with waits that grow eightfold, not threefold (kept) |
 |---|---|---|---|---|
@@ -103,7 +103,7 @@ Slowdowns of the kept version, before [bug 1422](bug-1422-joins-fill-holes.md)'s
 - The first build did nothing, in silence: a thread with descriptors of its own cannot use a `Cgroup`, whose paths lead through the process's. The counts that the agent now logs come from that.
 - Shared memory leaves no entry when it is paged out, so its history was forgotten, and a loop over it read 1,268 MiB where it now reads about 600.
 - On cgroup v2 a container of 16 MiB once peaked at 17, which fits two joins charged past `memory.high` by our threads. Small containers are now left to the kernel there.
-  Larger ones can still pass their limit by a few MiB for a moment; making room before a join, as fetching does, is not built.
+  Larger ones could still pass their limit by a few MiB for a moment; making room before a join, as fetching does, came with [bug 2221](bug-2221-joins-pass-memory-high.md).
 - In an emulated guest the deciding thread took 30% of a processor for a job that paged 2 MiB/s. Its pace now follows the container's.
 
 ## Levers not yet tried
