@@ -22,8 +22,10 @@ Findings check_container(const Path& path) {
     return {failed(allowed.error().message, "")};
   }
   const uint64_t allowance = read_limit(path / kSwapMax);
+  const bool has_processes = !read_setting(path / "cgroup.procs").empty();
   const bool is_opted_in =
-      limits::read_label(path) || (allowance != 0 && allowance < Cgroup::kUnlimited);
+      limits::read_label(path) || (cgroup->version() == 2 && allowance != 0 &&
+                                   (allowance < Cgroup::kUnlimited || has_processes));
   return {good(fmt::format("it uses {} of its limit of {}, and is {}", format_size(cgroup->usage()),
                            format_size(*limit), is_opted_in ? "opted in" : "not opted in yet"))};
 }

@@ -14,8 +14,30 @@ constexpr uint64_t kUnthrottledDivisor = 64;
 constexpr Duration kTimeToTryAgain = 300ms;
 // A container with less than this left of its allowance can only exchange pages.
 constexpr uint64_t kLeastUsefulAllowance = 2 * kMiB;
+// With less than this part of its hold left for pages that can leave, a margin is most of its room.
+constexpr uint64_t kLeastPageableDivisor = 16;
 
 }  // namespace
+
+bool StuckWatch::can_page_little(const Reading& reading, uint64_t hold) {
+  const Usage& usage = reading.usage;
+  const bool is_used_up = reading.charges.swap + kLeastUsefulAllowance > reading.allowance &&
+                          usage.writeback <= kLeastUsefulAllowance;
+  return is_used_up || minus_or_zero(usage.unevictable, usage.droppable + usage.sockets) >
+                           hold - hold / kLeastPageableDivisor;
+}
+
+Duration StuckWatch::follow_margin(const Reading& reading, bool was_throttled_again) {
+  const bool is_cramped = reading.has_margin && can_page_little(reading, reading.high);
+  if (!is_cramped || reading.now - last_reclaim_ > kTimeToTryAgain) {
+    first_reclaim_ = last_reclaim_ = {};
+  }
+  if (is_cramped && was_throttled_again) {
+    first_reclaim_ = first_reclaim_ == Instant{} ? reading.now : first_reclaim_;
+    last_reclaim_ = reading.now;
+  }
+  return last_reclaim_ - first_reclaim_;
+}
 
 // Only the time between refusals counts, since a container can come to rest past its memory.high.
 Duration StuckWatch::follow(const Reading& reading) {
@@ -44,7 +66,8 @@ Duration StuckWatch::follow(const Reading& reading) {
   } else if (is_refused && !first_refusal_) {
     first_refusal_ = reading.now;
   }
-  return first_refusal_ ? last_refusal_ - *first_refusal_ : Duration{};
+  return std::max(first_refusal_ ? last_refusal_ - *first_refusal_ : Duration{},
+                  follow_margin(reading, was_throttled_again));
 }
 
 }  // namespace spillway::limits

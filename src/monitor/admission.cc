@@ -1,6 +1,7 @@
 #include "monitor/admission.h"
 
 #include "engine/attaching.h"
+#include "limits/allowance.h"
 #include "limits/meter.h"
 #include "limits/opt_in.h"
 
@@ -60,10 +61,15 @@ Status check_terms(const AttachRequest& request, const Cgroup& cgroup, uint64_t 
   return engine::Sizes{request.total, request.total_multiple, request.resident}.check(limit);
 }
 
-// Pages that come back keep their slots until half of an allowance is used, so only half is sure.
-std::optional<uint64_t> choose_allowance(const AttachRequest& request, uint64_t limit, uint64_t own,
-                                         uint64_t quota, uint32_t total_multiple) {
+// Cgroup v1 counts each page once, wherever it is. A quota bounds what is in swap, and not the
+// total.
+std::optional<uint64_t> choose_allowance(const AttachRequest& request, const Cgroup& cgroup,
+                                         uint64_t limit, uint64_t own, uint64_t quota,
+                                         uint32_t total_multiple) {
   const uint64_t total = std::max(request.total, limit * request.total_multiple);
+  if (total != 0 && cgroup.version() == 2) {
+    return std::min(limits::allowance_for_total(total, limit), round_up(2 * quota, kPageSize));
+  }
   const uint64_t overrun = std::min(total != 0 ? total - limit : Cgroup::kUnlimited, quota);
   if (overrun < Cgroup::kUnlimited) {
     return round_up(2 * overrun, kPageSize);
@@ -117,8 +123,9 @@ Result<Admission> plan_admission(const AttachRequest& request, const Terms& term
     return Admission{path, label};
   }
   label.resident = request.resident != 0 ? round_down(request.resident, kPageSize) : label.resident;
-  return Admission{path, label,
-                   choose_allowance(request, limit, meter.allowance(limit), quota, total_multiple)};
+  return Admission{
+      path, label,
+      choose_allowance(request, cgroup, limit, meter.allowance(limit), quota, total_multiple)};
 }
 
 }  // namespace spillway::monitor

@@ -133,8 +133,9 @@ bool Container::end_orphaned_job() {
 }
 
 void Container::judge_being_stuck(const HostState& host) {
-  const Duration stuck_for =
-      stuck_.follow({host.now, charges_, usage_, high_, allowance_, host.swap.is_full()});
+  const limits::StuckWatch::Reading reading{
+      host.now, charges_, usage_, high_, allowance_, host.swap.is_full(), has_margin_};
+  const Duration stuck_for = stuck_.follow(reading);
   const bool has_hold = cgroup_.version() == 1 || label_.resident != 0 || has_margin_;
   if (has_hold && !stuck_at_ && stuck_for >= (label_.is_job() ? kJobStuckForGood : kStuckForGood)) {
     stuck_at_ = host.now;
@@ -148,8 +149,11 @@ void Container::judge_being_stuck(const HostState& host) {
     const uint64_t may_leave =
         std::min(usage_.evictable,
                  room_in_swap + minus_or_zero(charges_.resident + usage_.swapped, usage_.needed));
-    if (charges_.resident <= hold ||
-        (host.now - *stuck_at_ >= kHoldTriedAgainAfter && charges_.resident < hold + may_leave)) {
+    // A margin would only take the files that it is using from such a container.
+    const bool is_cramped = cgroup_.version() == 2 && label_.resident == 0 &&
+                            limits::StuckWatch::can_page_little(reading, hold);
+    if (charges_.resident <= hold || (host.now - *stuck_at_ >= kHoldTriedAgainAfter &&
+                                      charges_.resident < hold + may_leave && !is_cramped)) {
       stuck_at_.reset();
     }
   }

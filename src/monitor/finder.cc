@@ -33,6 +33,7 @@ bool is_beneath(const Path& cgroup, const Path& top) {
 Finder::Finder(Options options)
     : options_(std::move(options)),
       root_(root_of_cgroups("memory")),
+      own_cgroup_(Cgroup::path_of(::getpid()).value_or({})),
       inotify_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {}
 
 bool Finder::is_due(Instant now) {
@@ -96,11 +97,11 @@ bool Finder::is_container(const Path& cgroup, uint64_t allowance) const {
     return std::min(limit, read_limit(cgroup / kMemoryHigh)) < Cgroup::kUnlimited;
   }
   // A claim is that of a `run` or an `attach`, which asks for itself.
-  if (limit == Cgroup::kUnlimited || !is_beneath(cgroup, options_.attach_under) ||
+  if (limit == Cgroup::kUnlimited || cgroup == own_cgroup_ ||
       read_setting(cgroup / "cgroup.procs").empty() || Cgroup::is_claimed(cgroup)) {
     return false;
   }
-  if (options_.total_multiple != 0) {
+  if (options_.total_multiple != 0 && is_beneath(cgroup, options_.attach_under)) {
     (void)write_limit(cgroup / kSwapMax, default_allowance(limit, options_.total_multiple));
   }
   return true;

@@ -8,12 +8,12 @@
 namespace spillway::monitor {
 
 // Finds the containers that have opted in by a swap allowance alone, on cgroup v2. Such a one is
-// the topmost cgroup, other than a slice, that has a limit and an allowance with an end.
+// the topmost cgroup, other than a slice, that has a limit and an allowance with an end. Where
+// the allowance has no end, which is the default, it must have processes of its own too.
 class Finder {
  public:
   struct Options {
-    // Beneath this, a cgroup with a limit, processes of its own and an allowance with no end is a
-    // container too, and is given one with an end. Empty for nowhere.
+    // Beneath this, an allowance with no end is replaced by one with an end. Empty for nowhere.
     Path attach_under;
     uint32_t total_multiple = 0;
   };
@@ -35,6 +35,7 @@ class Finder {
 
   const Options options_;
   const Path root_;
+  const Path own_cgroup_;  // A margin must never hold the agent back.
   const Fd inotify_;
   std::set<int> watches_;
   Instant rests_until_{};

@@ -1,6 +1,7 @@
 #include "nri/grant.h"
 
 #include "base/size.h"
+#include "limits/allowance.h"
 
 namespace spillway::nri {
 namespace {
@@ -37,14 +38,15 @@ Status check_sizes(const Wishes& wishes, uint64_t limit, const NodeSettings& set
   return {};
 }
 
-// Twice a known overrun, since pages that have come back keep their slots until half are used.
+// Pages that have come back keep their slots until half are used. With a resident size, a container
+// that runs out of slots still has all of its limit.
 uint64_t allowance_for(const Wishes& wishes, uint64_t limit, const NodeSettings& settings) {
   if (wishes.resident != 0) {
     return 2 * minus_or_zero(limit, wishes.resident);
   }
   const uint64_t largest = largest_total(limit, settings);
   if (wishes.total != 0) {
-    return 2 * minus_or_zero(std::min(wishes.total, largest), limit);
+    return limits::allowance_for_total(std::min(wishes.total, largest), limit);
   }
   return largest == kEndless ? kEndless : largest - limit;
 }

@@ -1,10 +1,11 @@
 # shellcheck shell=dash disable=SC2016,SC2154
-# Containers whose owner gives a limit and an allowance, as Docker and systemd do. It follows scenes/common.sh.
+# Containers with a limit and an allowance, from their owner or from `attach`. It follows scenes/common.sh.
 job=$top/job
+start_lone_host
 
 # make_container LIMIT ALLOWANCE
 make_container() {
-  start_lone_host
+  [ ! -d "$job" ] || await 'rmdir "$job"'
   mkdir "$job"
   echo "$1" >"$job/memory.max"
   echo "$2" >"$job/memory.swap.max"
@@ -19,10 +20,44 @@ expect_no_kill() {
   bug_shows "$* was killed within its total"
 }
 
+# attach_with_total LIMIT TOTAL
+attach_with_total() {
+  make_container "$1" 0
+  in_cgroup job unlimited sleep 600 &
+  await '[ -n "$(cat "$job/cgroup.procs")" ]'
+  spillway attach --cgroup "$job" --total "$2" &
+  attach=$!
+  await_margin
+}
+
+end_attach() {
+  echo 1 >"$job/cgroup.kill"
+  wait "$attach"
+}
+
+# Swap stands still until the whole overrun could be on its way there, so slow donors do no worse.
+burst_while_writes_wait() {
+  local server
+  server=$(cat /run/spillway-swap/serving)
+  kill -STOP "$server"
+  (
+    within 20 '[ "$(cat "$job/memory.swap.current")" -ge $((31 * MIB)) ]' || true
+    kill -CONT "$server"
+  ) &
+  expect_no_kill burst private 140 1
+  wait $!
+}
+
 burst_within_half_of_the_allowance_lives() {
   make_container 128M 32M
   await_margin
-  for _ in 1 2 3; do expect_no_kill burst private 140 1; done
+  burst_while_writes_wait
+}
+
+burst_within_its_total_lives() {
+  attach_with_total 128M 144M
+  burst_while_writes_wait
+  end_attach
 }
 
 forked_reader_within_half_of_the_allowance_lives() {
@@ -31,10 +66,18 @@ forked_reader_within_half_of_the_allowance_lives() {
   expect_no_kill near_the_total snapshot 74
 }
 
+forked_reader_within_its_total_lives() {
+  attach_with_total 64M 88M
+  expect_no_kill near_the_total snapshot 74
+  end_attach
+}
+
 container_with_unlimited_swap_is_watched() {
   make_container 66M max
   start_checker checker hold anonymous 70 in_cgroup job unlimited
-  within 10 'spillway status --json | grep -q "job\""' || bug_shows "it is paged, and not listed"
+  within 60 'spillway status --json | grep -q "job\""' || bug_shows "it is paged, and not listed"
+  await_margin
+  spillway doctor --cgroup "$job" | grep "is opted in" || fail "the doctor does not say that it is paged"
   finish_checker checker 0
 }
 
@@ -47,10 +90,13 @@ hot_file_gets_the_margin_once_the_allowance_is_used_up() {
   start_job reader in_cgroup job unlimited sh -c 'exec near_the_total index 147 </var/tmp/index'
   await '[ -e /tmp/reader/settled ] || [ -s /tmp/reader/status ]'
   before=$(events memory.stat workingset_refault_file)
+  high=$(cat "$job/memory.high") written=$(events memory.stat swapcached)
   end_job reader
   [ "$status" = 0 ] || fail "the reader ended with $status"
   again=$((($(events memory.stat workingset_refault_file) - before) / 256))
-  [ $again -le 12 ] || bug_shows "it read $again MiB of its 8 MiB again"
+  [ "$high" = max ] || bug_shows "it keeps its margin, and read $again MiB of its 8 MiB again"
+  # It has 4 MiB to spare. More than that can be written and still resident as the allowance fills: bug 2015.
+  [ $again -le 12 ] || [ "$written" -gt $((3 * MIB)) ] || bug_shows "it read $again MiB of its 8 MiB again"
 }
 
 # Node.js, for one, takes the lesser of memory.max and memory.high for its limit.

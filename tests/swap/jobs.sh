@@ -194,7 +194,8 @@ lets_go() {
   kill $!
   wait $!
   has_limit 96 || fail "its limit is $(cat $cgroup/$limit_file)"
-  ! is_v2 || grep -q max $cgroup/memory.high || fail "it keeps its resident size"
+  # Its own allowance has no end, so it has a margin again.
+  ! is_v2 || await "grep -q -x $((90 * MIB)) $cgroup/memory.high"
   grep -q "^Swap: *0 " /proc/"$job"/smaps_rollup || fail "it has pages in swap"
   perform check
   ends_with 0

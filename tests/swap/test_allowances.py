@@ -6,18 +6,21 @@ from harness.checks import KnownFailure, known_failure_if
 from swap.guests import HERE, run_checks
 from swap.scene import BUG_SHOWS
 
-pytestmark = [pytest.mark.guest, pytest.mark.long]
+pytestmark = pytest.mark.guest
 
 
 def bug(number, check):
-    return pytest.param(check, marks=pytest.mark.xfail(raises=KnownFailure, reason=f"bug {number}"))
+    return pytest.param(check, marks=[pytest.mark.long, pytest.mark.xfail(raises=KnownFailure, reason=f"bug {number}")])
 
 
 @pytest.mark.parametrize("check", [
+    "burst_within_its_total_lives",
+    "forked_reader_within_its_total_lives",
+    "container_with_unlimited_swap_is_watched",
+    # Its allowance is its owner's, so a slow disk can get it killed by bug 2015.
+    pytest.param("hot_file_gets_the_margin_once_the_allowance_is_used_up", marks=pytest.mark.long),
     bug(2015, "burst_within_half_of_the_allowance_lives"),
     bug(2016, "forked_reader_within_half_of_the_allowance_lives"),
-    bug(2019, "container_with_unlimited_swap_is_watched"),
-    bug(2020, "hot_file_gets_the_margin_once_the_allowance_is_used_up"),
     bug(2039, "program_reads_the_limit_that_its_owner_gave")])
 def test_a_container(check):
     commands = "".join((HERE / name).read_text() for name in ("scenes/common.sh", "allowances.sh"))

@@ -32,9 +32,10 @@ std::string refusal_of(const Applicant& applicant, bool has_swap = true) {
   return status ? "" : status.error().message;
 }
 
-TEST(PodGrants, AreTwiceTheOverrun) {
+TEST(PodGrants, CoverAllOfATotalAndTwiceTheOverrun) {
   EXPECT_EQ(allowance_of(applicant_with({})), 2 * kGiB);
-  EXPECT_EQ(allowance_of(applicant_with({{"spillway.total", "1.25Gi"}})), 512 * kMiB);
+  EXPECT_EQ(allowance_of(applicant_with({{"spillway.total", "1.25Gi"}})), 1360 * kMiB);
+  EXPECT_EQ(allowance_of(applicant_with({{"spillway.total", "3Gi"}})), 4 * kGiB);
   EXPECT_EQ(allowance_of(applicant_with({{"spillway.memory", "896Mi"}})), 256 * kMiB);
   EXPECT_EQ(allowance_of(applicant_with({}), {.total_multiple = 0}), kEndless);
 }
@@ -142,7 +143,7 @@ TEST_F(NriPlugin, ShowsATotalAndLeavesTheLimitAlone) {
   container_.mutable_on_linux()->add_namespaces()->set_type("cgroup");
   const auto adjustment = call<wire::Creation>("CreateContainer", event()).adjustment();
   EXPECT_FALSE(adjustment.on_linux().resources().has_memory());
-  EXPECT_EQ(adjustment.on_linux().resources().unified().at("memory.swap.max"), "2147483648");
+  EXPECT_EQ(adjustment.on_linux().resources().unified().at("memory.swap.max"), "2281701376");
   ASSERT_EQ(adjustment.mounts_size(), 2);
   EXPECT_EQ(adjustment.mounts(1).destination(), "/sys/fs/cgroup/memory.max");
   EXPECT_EQ(read_file(adjustment.mounts(1).source()).value_or(""), "2147483648\n");

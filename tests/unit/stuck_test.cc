@@ -46,6 +46,29 @@ Verdict verdict_after(Duration time, uint64_t total, const StuckWatch::Reading& 
   return after(time, reading, change, std::bind_front(&engine::JobJudge::judge, &judge));
 }
 
+// Reclaim keeps it at its margin, by dropping whatever can go.
+StuckWatch::Reading at_its_margin() {
+  StuckWatch::Reading reading = throttled();
+  reading.charges.resident = kHigh;
+  reading.has_margin = true;
+  return reading;
+}
+
+TEST(StuckWatch, AContainerThatThrashesAtItsMarginIsStuckOnlyIfItCanPageLittle) {
+  EXPECT_EQ(stuck_after(2s, at_its_margin(), ask_again), 0s);
+  StuckWatch::Reading used_up = at_its_margin();
+  used_up.allowance = used_up.charges.swap;
+  StuckWatch::Reading locked = at_its_margin();
+  locked.usage.unevictable = kHigh - 6 * kMiB;
+  locked.usage.writeback = kMiB;
+  for (StuckWatch::Reading reading : {used_up, locked}) {
+    EXPECT_GE(stuck_after(2s, reading, ask_again), 1800ms);
+    EXPECT_EQ(stuck_after(2s, reading, [](auto&) {}), 0s);
+    reading.has_margin = false;  // A resident size is its owner's wish, and `run` would kill.
+    EXPECT_EQ(stuck_after(2s, reading, ask_again), 0s);
+  }
+}
+
 TEST(StuckWatch, AContainerThatKeepsAskingWhileNothingLeavesIsStuck) {
   EXPECT_GE(stuck_after(2s, throttled(), ask_again), 1800ms);
 }

@@ -193,7 +193,7 @@ def each_container_has_its_own_settings():
                           "spillway.enable/shy": "false"},
               [container(securityContext={}), container("shy"), container("unlimited", limit=None)])
     puppet, *others = (pod.puppet(name) for name in ("main", "shy", "unlimited"))
-    assert (puppet.spill().limit_seen(), puppet.sizes()) == (128, (LIMIT, 64))
+    assert (puppet.spill().limit_seen(), puppet.sizes()) == (128, (LIMIT, 136))
     assert [name for name in paged() if pod.name in name] == [puppet.name]
     for other in others:
         other.do("grow 8")
