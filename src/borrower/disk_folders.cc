@@ -10,7 +10,7 @@ namespace spillway {
 namespace {
 
 constexpr const char* kDiskFoldersFile = "disk-folders";
-// Only earlier versions write these two. See docs/state-format.md.
+// Only earlier versions put anything in these two. See docs/state-format.md.
 constexpr const char* kMovesFile = "moves";
 constexpr const char* kArrivalSuffix = ".arrival";
 
@@ -40,13 +40,20 @@ Result<std::vector<DiskFolder>> read_list(StateStore& store) {
 
 }  // namespace
 
-Status write_disk_folders(StateStore& store, std::span<const DiskFolder> folders) {
+Status write_disk_folders(StateStore& store, std::span<const DiskFolder> folders,
+                          const Path& first) {
   std::string list;
   for (const auto& [path, handle] : folders) {
     const StoredFolder stored{handle, static_cast<uint32_t>(path.native().size())};
     list.append(as_text(bytes_of(stored))).append(path.native());
   }
   TRY(StateFile::write(store, kDiskFoldersFile, std::as_bytes(std::span(list))));
+  const auto is_elsewhere = [&](const DiskFolder& one) {
+    return !one.path.empty() && one.path != first;
+  };
+  if (std::ranges::any_of(folders, is_elsewhere)) {
+    return StateFile::write_unreadable(store, kMovesFile);
+  }
   store.remove(kMovesFile);
   return {};
 }

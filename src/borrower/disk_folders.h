@@ -13,7 +13,10 @@ struct DiskFolder {
   FolderHandle handle;
 };
 
-Status write_disk_folders(StateStore& store, std::span<const DiskFolder> folders);
+// A release from before this list looks only in `first`. If slabs may be elsewhere, the state is
+// marked so that such a release refuses it.
+Status write_disk_folders(StateStore& store, std::span<const DiskFolder> folders,
+                          const Path& first);
 // The oldest first. State that has no list of them has its slabs in `first`, unless they were being
 // moved.
 Result<std::vector<DiskFolder>> read_disk_folders(StateStore& store, const Path& first);

@@ -59,8 +59,7 @@ Status StateFolder::read(const std::vector<std::string>& names) {
     return failure("its marker has been deleted, so the agent may have freed its slabs");
   }
   marker_name_ = *marker;
-  const Path first = volume_folders_in(terms_->system.disk_directory) / marker_name_;
-  TRY_ASSIGN(disk_folders_, read_disk_folders(*store_, first));
+  TRY_ASSIGN(disk_folders_, read_disk_folders(*store_, first_disk_folder(*terms_)));
   TRY(std::ranges::count(names, kOriginFile) != 0 ? check_origin() : Status());
   if (std::error_code unknown;
       std::filesystem::exists(deaths_in(terms_->system.disk_directory) / marker_name_, unknown)) {
@@ -107,8 +106,13 @@ Status StateFolder::call_witness(bool is_needed) {
   return {};
 }
 
+Path StateFolder::first_disk_folder(const Terms& terms) const {
+  return volume_folders_in(terms.system.disk_directory) / marker_name_;
+}
+
 Status StateFolder::save_disk_folders(std::vector<DiskFolder> folders) {
-  TRY(write_disk_folders(*store_, folders));
+  CHECK(terms_.has_value());
+  TRY(write_disk_folders(*store_, folders, first_disk_folder(*terms_)));
   disk_folders_ = std::move(folders);
   return {};
 }
@@ -116,7 +120,7 @@ Status StateFolder::save_disk_folders(std::vector<DiskFolder> folders) {
 Status StateFolder::save_terms(Terms terms) {
   // Until the folders have been listed, only the old terms say where they are.
   if (terms_ && terms_->system.disk_directory != terms.system.disk_directory) {
-    TRY(save_disk_folders(disk_folders_));
+    TRY(write_disk_folders(*store_, disk_folders_, first_disk_folder(terms)));
   }
   const std::string line = encode_message(terms);
   terms_ = std::move(terms);

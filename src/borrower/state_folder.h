@@ -45,6 +45,7 @@ class StateFolder {
   Status write_origin();
   Status check_origin() const;
   Status call_witness(bool is_needed);
+  Path first_disk_folder(const Terms& terms) const;
   void remove_contents();
 
   std::unique_ptr<MappedStateStore> store_;

@@ -38,6 +38,10 @@ Status StateFile::write(StateStore& store, const std::string& name, Bytes fixed,
   return store.write(name, contents);
 }
 
+Status StateFile::write_unreadable(StateStore& store, const std::string& name) {
+  return store.write(name, bytes_of(StatePreamble{kStateMagic, UINT32_MAX, 0, checksum_of({})}));
+}
+
 Result<StateFile> StateFile::open(StateStore& store, const std::string& name) {
   StateFile file;
   TRY_ASSIGN(file.file_, store.map(name));

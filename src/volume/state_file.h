@@ -19,6 +19,8 @@ constexpr uint32_t kStateVersion = 1;
 class StateFile {
  public:
   static Status write(StateStore& store, const std::string& name, Bytes fixed, Bytes changing = {});
+  // One that every release refuses, as of a version that it does not know.
+  static Status write_unreadable(StateStore& store, const std::string& name);
   // Fails, and changes nothing, if it is of an unknown version or its fixed part is damaged.
   static Result<StateFile> open(StateStore& store, const std::string& name);
 

@@ -71,6 +71,29 @@ def test_a_running_volume_takes_its_slabs_along(host, state, start_device, tool,
     assert succeeds("rm", "-rf", new)
 
 
+@pytest.mark.parametrize("tool", ["mv", "true"])
+def test_a_release_that_knows_one_folder_finds_the_slabs_or_refuses_the_state(host, state, start_device, tool):
+    """That of 2642cefe looks under the marker's name, and gives up at a `moves` of an unknown version."""
+    device = start_device(host, SIZE, state=state)
+    data = device.fill()
+    [marker] = state.glob("id-*")
+    assert not (state / "moves").exists()
+    host.kill()
+    new = host.directory / "ssd"
+    assert succeeds(tool, host.directory / "disk", new)
+    host.configure(disk_directory=str(new))
+    host.restart(keep_slabs=True)
+    wait_until(lambda: f"are now in {new}" in device.log.read_text(), "the pages have moved")
+    for _ in range(2):
+        device.kill()
+        if tool == "mv":
+            assert (new / "volumes" / marker.name).is_dir() and not (state / "moves").exists()
+        else:
+            assert struct.unpack_from("<8sI", (state / "moves").read_bytes()) == (b"spwstate", 2**32 - 1)
+        device = start_device(host, SIZE, state=state)
+        assert_same(device.read(), data)
+
+
 def test_a_kill_in_the_middle_of_a_move_loses_nothing(host, state, start_device):
     device = start_device(host, SIZE, state=state)
     device.fill()
