@@ -28,6 +28,7 @@ constexpr const char* kClosedByFence = "trusted.spillway.closed";
 constexpr const char* kRuntimeUnits = "/run/systemd/system";
 constexpr const char* kDropIn = "zz-spillway.conf";
 constexpr std::string_view kDropInHeading = "# While Spillway pages ";
+constexpr std::string_view kEndlessSwap = "MemorySwapMax=infinity";
 
 std::optional<std::string> read_old_record(const Path& cgroup) {
   const std::optional<std::string> record = read_attribute(cgroup, kRecord);
@@ -109,15 +110,39 @@ void lift_fence_of_version2(const std::string& agent) {
   remove_attribute(root, kFenceKeeper);
 }
 
+Path cgroup_named_in(const std::string& drop_in) {
+  return drop_in.starts_with(kDropInHeading)
+             ? drop_in.substr(0, drop_in.find('\n')).substr(kDropInHeading.size())
+             : "";
+}
+
+// It was the old agent that held a unit to its total, so from now on the drop-in has to. The
+// owner's own allowance is kept if it covers that total.
+void end_swap_of_unit(const Path& file, const Path& cgroup, const limits::Label& label,
+                      uint64_t overrun) {
+  std::string text = read_file(file).value_or("");
+  const size_t setting = text.find(kEndlessSwap);
+  if (cgroup_named_in(text) != cgroup || setting == std::string::npos) {
+    return;
+  }
+  const auto own = label.original.find(kSwapMax);
+  const uint64_t owners = own == label.original.end() ? 0 : to_number(own->second);
+  const uint64_t allowance = owners >= overrun ? owners : 2 * overrun;
+  text.replace(setting, kEndlessSwap.size(), fmt::format("MemorySwapMax={}", allowance));
+  (void)replace_file(file, text);
+  (void)write_file(cgroup / kSwapMax, std::to_string(allowance));
+}
+
 // Returns whether it has gone.
 bool remove_drop_in_of_ended_unit(const Path& file) {
   const std::string text = read_file(file).value_or("");
-  if (!text.starts_with(kDropInHeading)) {
+  const Path cgroup = cgroup_named_in(text);
+  if (cgroup.empty()) {
     return true;
   }
-  const Path cgroup = text.substr(0, text.find('\n')).substr(kDropInHeading.size());
   const std::optional<limits::Label> label = limits::read_label(cgroup);
-  if (label && label->original.contains(kSwapMax) && label->original.at(kSwapMax) != "max") {
+  if (label && (text.find(kEndlessSwap) == std::string::npos ||
+                (label->original.contains(kSwapMax) && label->original.at(kSwapMax) != "max"))) {
     return false;
   }
   ::unlink(file.c_str());
@@ -130,6 +155,11 @@ bool remove_drop_in_of_ended_unit(const Path& file) {
 void Migration::begin(const Path& agent_socket) {
   const std::string agent = limits::agent_name(agent_socket);
   lift_fence_of_version2(agent);
+  for (const Path& folder : list_folder(kRuntimeUnits).value_or({})) {
+    if (::access((folder / kDropIn).c_str(), F_OK) == 0) {
+      drop_ins_.push_back(folder / kDropIn);
+    }
+  }
   const auto is_of_old_release = [](const Path& cgroup) {
     return read_old_record(cgroup) || read_attribute(cgroup, kPodRecord);
   };
@@ -138,11 +168,6 @@ void Migration::begin(const Path& agent_socket) {
       take_over(path, agent);
     } catch (const Json::exception& error) {
       spdlog::warn("ignoring the attribute {} of {}: {}", kRecord, path.string(), error.what());
-    }
-  }
-  for (const Path& folder : list_folder(kRuntimeUnits).value_or({})) {
-    if (::access((folder / kDropIn).c_str(), F_OK) == 0) {
-      drop_ins_.push_back(folder / kDropIn);
     }
   }
 }
@@ -191,6 +216,13 @@ void Migration::take_over(const Path& path, const std::string& agent) {
   }
   if (label.is_job()) {
     return remove_attribute(path, kReleasedRecord);
+  }
+  const uint64_t resident =
+      label.resident != 0 ? label.resident : uint64_t{record.at("configured")};
+  for (const Path& drop_in : drop_ins_) {
+    if (total < Cgroup::kUnlimited) {
+      end_swap_of_unit(drop_in, path, label, minus_or_zero(total, resident));
+    }
   }
   const bool has_high = cgroup->version() == 2 && label.resident == 0;
   Debt& debt = debts_.emplace_back(*std::move(cgroup), kReleasedRecord);

@@ -29,11 +29,18 @@ setfattr -n trusted.spillway.pod -v 0sAAAABQAAAAAAEIAKAAAAAAAAAAUAAAAA "$top/pod
 leave_as_it_did jobs/found 603983872 746586112
 leave_as_it_did sized 209715200 303038464
 leave_as_it_did pod/container 167776256 255852544
+drop_in=/run/systemd/system/found.service.d/zz-spillway.conf
+mkdir -p ${drop_in%/*}
+printf '# While Spillway pages %s\n[Service]\nMemorySwapMax=infinity\n' "$top/jobs/found" >$drop_in
+echo max >"$top/jobs/found/memory.swap.max" # As a reload of systemd does with that.
 
 start_agent
 await "is_limited_to jobs/found 72 && is_limited_to pod/container 72 && is_limited_to pod 80"
 await "grep -q max $top/stranger/memory.swap.max"
 await "is_listed found && is_listed sized && is_listed a/b/container"
+allowance=$((2 * 7 * 72 * MIB)) # Its total was eight times its limit.
+grep -q -x "MemorySwapMax=$allowance" $drop_in || fail "a reload would leave a unit's swap without an end"
+grep -q -x $allowance "$top/jobs/found/memory.swap.max" || fail "a unit's swap has no end"
 is_limited_to sized 200 || fail "the limit above a resident size has changed"
 [ "$(cat "$top/sized/memory.high")" -le $((72 * MIB)) ] || fail "the resident size has gone"
 say "they get room, and check their pages"
