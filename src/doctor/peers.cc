@@ -57,12 +57,16 @@ Findings list_troubles(const std::vector<Probe>& probes, const Terms& terms) {
   return findings;
 }
 
-// How many members of a stripe can be placed so that it survives the loss of any zone. A donor that
-// names none is a zone by itself.
-size_t places_in(const std::map<std::string, size_t>& hosts_by_zone, const Protection& protection) {
+bool has_room(const Probe& donor) {
+  return donor.load.room >= donor.load.slab_size;
+}
+
+// How many members of a stripe can be placed so that it survives the loss of any one of these racks
+// or zones. A donor that names no zone is one by itself.
+size_t places_in(const std::map<std::string, size_t>& hosts_by_name, const Protection& protection) {
   size_t places = 0;
-  for (const auto& [zone, hosts] : hosts_by_zone) {
-    places += zone.empty() ? hosts : std::min<size_t>(hosts, protection.spare);
+  for (const auto& [name, hosts] : hosts_by_name) {
+    places += name.empty() ? hosts : std::min<size_t>(hosts, protection.spare);
   }
   return places;
 }
@@ -70,12 +74,12 @@ size_t places_in(const std::map<std::string, size_t>& hosts_by_zone, const Prote
 Finding judge_protection(const std::vector<Probe>& donors, const Terms& terms) {
   const Protection& protection = terms.protection;
   std::set<std::string> hosts;
-  std::set<std::string> racks;
+  std::map<std::string, size_t> racks;  // With the number of hosts in each.
   std::map<std::string, size_t> hosts_by_zone;
   uint64_t room = 0;
   for (const Probe& donor : donors) {
-    if (donor.load.room >= donor.load.slab_size && hosts.insert(donor.site.host).second) {
-      racks.insert(donor.site.rack);
+    if (hosts.insert(donor.site.host).second) {
+      ++racks[donor.site.rack];
       ++hosts_by_zone[donor.site.zone];
       room += donor.load.room;
     }
@@ -96,6 +100,12 @@ Finding judge_protection(const std::vector<Probe>& donors, const Terms& terms) {
   if (racks.size() < racks_needed) {
     return warning(lacks(racks_needed, "racks"),
                    "check each host's `rack`; as it is, losing one rack may lose pages");
+  }
+  if (places_in(racks, protection) < protection.width()) {
+    return warning(fmt::format("{}, but protection {} needs more of them in the smaller racks",
+                               supply, protection.to_string()),
+                   "check each host's `rack`; as it is, pages take more memory, or losing one "
+                   "rack may lose them");
   }
   if (terms.system.site.zone.empty() && !hosts_by_zone.rbegin()->first.empty()) {
     return warning(fmt::format("{}; they name their zones, but this host does not", supply),
@@ -130,7 +140,7 @@ Findings check_peers(const Terms& terms) {
     return {failed(probes.error().message, "")};
   }
   Findings findings = list_troubles(*probes, terms);
-  const std::string& own_name = terms.system.site.host;
+  const std::string own_name = Name::from(terms.system.site.host).escaped();
   const size_t namesakes =
       std::erase_if(*probes, [&](const Probe& probe) { return probe.site.host == own_name; });
   if (namesakes > 1) {
@@ -140,9 +150,13 @@ Findings check_peers(const Terms& terms) {
   }
   const size_t others = probes->size();
   std::erase_if(*probes, [&](const Probe& probe) { return trouble_with(probe, terms); });
+  const bool some_lack_room = std::erase_if(*probes, std::not_fn(has_room)) != 0;
   if (probes->empty()) {
-    findings.push_back(failed("no other host can lend, so every page would go to local disk",
-                              others == 0 ? "name the other hosts in the configuration" : ""));
+    const char* const if_they_answer =
+        some_lack_room ? "those that answer have no room: run `spillway doctor` there" : "";
+    findings.push_back(
+        failed("no other host can lend, so every page would go to local disk",
+               others == 0 ? "name the other hosts in the configuration" : if_they_answer));
   } else {
     findings.push_back(summarise(*probes, others));
     findings.push_back(judge_protection(*probes, terms));
