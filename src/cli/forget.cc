@@ -18,15 +18,28 @@ struct ForgetOptions {
 
 constexpr size_t kShortestOperatorSecret = 32;
 
+std::string_view first_line_outside_comments(std::string_view text) {
+  constexpr std::string_view kSpacesAndByteOrderMark = " \t\r\xef\xbb\xbf";
+  for (const std::string_view line : split(text, '\n')) {
+    const size_t start = line.find_first_not_of(kSpacesAndByteOrderMark);
+    if (start != std::string_view::npos && line[start] != '#') {
+      return line.substr(0, line.find('\r'));
+    }
+  }
+  return {};
+}
+
 Result<std::optional<SigningKey>> read_operator_key(const Path& file) {
   if (file.empty()) {
     return std::optional<SigningKey>();
   }
   TRY_ASSIGN(const std::string text, read_file(file));
-  const std::string_view secret = std::string_view(text).substr(0, text.find_first_of("\r\n"));
+  const std::string_view secret = first_line_outside_comments(text);
   if (secret.size() < kShortestOperatorSecret) {
-    return failure("{} needs a line of at least {} characters, as from `openssl rand -hex 32`",
-                   file.string(), kShortestOperatorSecret);
+    return failure(
+        "{} needs a line of at least {} characters, as from `openssl rand -hex 32`; one that "
+        "begins with # is a comment",
+        file.string(), kShortestOperatorSecret);
   }
   const SigningKey key = operator_key_for(secret);
   fmt::print("Signing for donors that have: operator_key = \"{:02x}\"\n",

@@ -74,6 +74,18 @@ def test_with_the_operators_key_one_command_frees_every_donor(cluster, start_dev
     assert held_bytes(cluster) == 0
 
 
+def test_a_comment_in_the_key_file_is_no_part_of_the_key(cluster, tmp_path):
+    def forget_with(text):
+        (tmp_path / "key").write_text(text)
+        return cluster[1].command("forget", "--key", tmp_path / "key", "nobody", check=False)
+
+    comment = "# The operator's key, which anybody could guess from this.\n"
+    bare = forget_with("a" * 64 + "\n").stdout
+    assert "operator_key" in bare
+    assert forget_with(f"\ufeff{comment}\n  {comment}" + "a" * 64 + "\r\n").stdout == bare
+    assert "needs a line of at least" in forget_with(comment).stderr
+
+
 def test_a_dead_hosts_slabs_do_not_count_as_degraded(cluster, start_device):
     lose_the_first_host(cluster, start_device)
     shown = cluster[1].command("top", "--cluster").stdout
