@@ -6,6 +6,8 @@ namespace spillway {
 namespace {
 
 constexpr Duration kFirstLookUpPatience = 2s;
+// The agent's loop waits for this, so that `reload` can say what a new name has given.
+constexpr Duration kReloadPatience = 200ms;
 // A reload may have to wait this long for a follower.
 constexpr Duration kSavePatience = 100ms;
 
@@ -35,7 +37,9 @@ Membership::Membership(EventLoop& loop, MembershipOptions options, const Candida
 void Membership::reconfigure(MembershipOptions options) {
   if (options.dns != options_.dns) {
     const auto known = dns_ ? dns_->candidates() : std::vector<Candidate>();
-    dns_ = options.dns ? follow_dns(loop_, scribe_, *options.dns, known, 0s, on_change_) : nullptr;
+    dns_ = options.dns
+               ? follow_dns(loop_, scribe_, *options.dns, known, kReloadPatience, on_change_)
+               : nullptr;
   }
   options_ = std::move(options);
 }

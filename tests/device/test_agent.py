@@ -107,6 +107,19 @@ def test_peers_follow_a_dns_name(cluster, start_device):
 
 
 @needs_root
+def test_a_dns_name_without_hosts_hides_no_other(cluster):
+    addresses = [host.status()["listen"].split(":") for host in cluster.hosts]
+    records, resolvers = cluster.directory / "hosts", cluster.directory / "nsswitch.conf"
+    records.write_text("".join(f"{ip} part{i % 2}.test\n" for i, (ip, _) in enumerate(addresses)))
+    resolvers.write_text("hosts: files\n")
+    cluster[0].configure(peers=[], dns=f"part0.test,none.test, part1.test:{addresses[0][1]}")
+    cluster[0].restart(["unshare", "--mount", "sh", "-c", f"mount --bind {records} /etc/hosts && "
+                        f'mount --bind {resolvers} /etc/nsswitch.conf && exec "$@"', "sh"])
+    wait_until(lambda: cluster[0].status()["peers"] == len(addresses), "all are listed")
+    wait_until(lambda: "no host for none.test" in cluster[0].log.read_text(), "it has logged")
+
+
+@needs_root
 def test_several_dns_names_list_ten_thousand_peers_and_the_agent_learns_the_nearest_racks(cluster):
     addresses = [host.status()["listen"].split(":") for host in cluster.hosts]
     far_block = int(addresses[0][0].split(".")[1]) ^ 128
