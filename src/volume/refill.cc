@@ -104,6 +104,7 @@ void Refill::prepare(const Stripe& stripe) {
   const uint16_t flags = stripe.is_degraded() ? kFlagRepair : 0;
   heir_->link()->request({.kind = Kind::kLease, .flags = flags, .slab = heir_->slab()},
                          bytes_of(LeaseTerms{heir_->size()}), {}, 0, done(Stage::kRefused));
+  heir_->link()->name_agent(heir_->slab());  // Its order, which does so too, may never come.
   for (const unsigned i : sources_) {
     const Member& member = stripe.member(i);
     member.link()->request({.kind = Kind::kCharter, .slab = member.slab()}, charter_.to_bytes(), {},
