@@ -12,6 +12,7 @@ from harness import BUILD
 
 SEEDS_A_PROCESS = 25
 FIRST_WITH_REVIVALS = 1_000_000_000  # As in sim/chaos/trial.h.
+FIRST_WITH_RESTARTS = 2_000_000_000
 
 
 def run_seeds(seeds, simulator="spillway_sim"):
@@ -54,12 +55,12 @@ def total_counts(verdicts):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--first", type=int,
-                        help=f"by default half start at 0, and half at {FIRST_WITH_REVIVALS}")
+                        help=f"by default a third each start at 0, {FIRST_WITH_REVIVALS} and {FIRST_WITH_RESTARTS}")
     parser.add_argument("--seeds", type=int, default=10000)
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--simulator", default="spillway_sim", help="or one with a planted bug")
     options = parser.parse_args()
-    firsts = [0, FIRST_WITH_REVIVALS] if options.first is None else [options.first]
+    firsts = [0, FIRST_WITH_REVIVALS, FIRST_WITH_RESTARTS] if options.first is None else [options.first]
     count = max(options.seeds // len(firsts), 1)
     verdicts = [verdict for first in firsts
                 for verdict in run_all(range(first, first + count), options.simulator, options.jobs)]

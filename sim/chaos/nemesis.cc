@@ -68,6 +68,37 @@ void Nemesis::destroy(Host& host, bool by_power) {
   }
 }
 
+void Nemesis::restart_agents() {
+  const double share = random_.chance(0.5) ? 0.3 : 1.0;
+  for (Host& host : cluster_.hosts()) {
+    if (host.donor && !host.machine.is_paused() && random_.chance(share)) {
+      restart_agent(host);
+    }
+  }
+}
+
+void Nemesis::restart_agent(Host& host) {
+  using Left = SimulatedDisk::Left;
+  const std::vector<Left> present = host.machine.disk().back_up();
+  std::vector<Left> old = std::exchange(backups_[&host], present);
+  // Only real agents find out that a slab which has come back belongs to the dead.
+  std::erase_if(old, [&](const Left& one) {
+    return std::ranges::count(present, one.label, &Left::label) == 0;
+  });
+  const uint64_t kind = random_.below(5);
+  const bool is_another = kind >= 2;
+  spdlog::info("FAULT host{} restarts {}", host.index,
+               std::array{"on its disk", "without its disk, and then with it", "on an empty disk",
+                          "on an old disk", "on an old disk"}
+                   .at(kind));
+  referee_.note_restarted(host, is_another);
+  restarts_on_another_disk_ += is_another ? 1 : 0;
+  if (kind == 1) {
+    cluster_.restart_agent(host, {});
+  }
+  cluster_.restart_agent(host, !is_another ? present : kind == 2 ? std::vector<Left>() : old);
+}
+
 // Its slabs get flipped bits, one another's pages, or (a little later) what they hold now.
 void Nemesis::spoil(Host& host) {
   if (!host.donor) {

@@ -15,6 +15,10 @@ class Nemesis {
   void destroy();
   // Does something that may cost time, but by itself never a page.
   void disturb();
+  // Kills some agents and starts them again beside their memory, each on its own disk, on an old
+  // copy of that, or on an empty one.
+  void restart_agents();
+  uint64_t restarts_on_another_disk() const { return restarts_on_another_disk_; }
   // Kills one container's process and revives its volume, which must be revivable.
   void kill_and_revive();
   // Ends every fault, and restarts every agent.
@@ -27,6 +31,7 @@ class Nemesis {
  private:
   void destroy(Host& host, bool by_power);
   void spoil(Host& host);
+  void restart_agent(Host& host);
 
   void choose_repertoire();
   void freeze_donor();
@@ -67,6 +72,8 @@ class Nemesis {
   std::map<const Machine*, double> flip_chances_;  // For each send, to or from it.
   const Machine* hangs_up_ = nullptr;
   unsigned heals_ = 0;
+  std::map<const Host*, std::vector<SimulatedDisk::Left>> backups_;
+  uint64_t restarts_on_another_disk_ = 0;
 };
 
 }  // namespace spillway::sim

@@ -28,6 +28,17 @@ void Referee::note_destroyed(const Host& host) {
   excuse_the_unprotected();
 }
 
+void Referee::note_restarted(const Host& host, bool on_another_disk) {
+  reclaims_.remove_if([&](const Reclaim& reclaim) { return &reclaim.host == &host; });
+  hosts_[host.index].late_target.reset();
+  note_trouble(host);  // Its leases begin anew.
+  const DonorStats stats = host.donor->stats();
+  if (on_another_disk && stats.parked_bytes + stats.retained_bytes != 0) {
+    harmed_.insert(&host);
+    excuse_the_unprotected();
+  }
+}
+
 void Referee::note_lying(const Host& host) {
   for (const Resident& container : cluster_.containers()) {
     if (holdings_of(host.donor->tenants(), container).lent_bytes > 0) {
@@ -62,6 +73,8 @@ void Referee::note_recovered() {
 void Referee::reclaim(Host& host, uint64_t bytes) {
   const uint64_t used = host.machine.memory().used();
   const auto entry = reclaims_.insert(reclaims_.end(), {host, now(), minus_or_zero(used, bytes)});
+  entry->follows_restart = host.machine.memory().outlasts_process &&
+                           host.donor->stats().unsaved_bytes > host.options.unsaved_limit;
   host.donor->reclaim(bytes, [this, entry](const ReclaimReport& report) {
     finish(*entry, report);
     reclaims_.erase(entry);
@@ -77,11 +90,13 @@ void Referee::finish(const Reclaim& reclaim, const ReclaimReport& report) {
   HostState& state = hosts_[host.index];
   const bool was_frozen = state.thawed_at >= reclaim.start;
   if (report.overdue_bytes != 0) {
-    demand(host.options.unsaved_limit != 0 && (reclaim.may_be_late || was_frozen), "P3",
+    demand(reclaim.follows_restart ||
+               (host.options.unsaved_limit != 0 && (reclaim.may_be_late || was_frozen)),
+           "P3",
            host.options.site.host + " is late with a reclaim that its disk could have served");
     state.late_target = reclaim.target;
     state.late_since = now();
-    state.is_late_for_its_disk |= reclaim.may_be_late;
+    state.is_late_for_its_disk |= reclaim.may_be_late || reclaim.follows_restart;
   }
   reclaimed_.parked_bytes += report.parked_bytes;
   reclaimed_.overdue_bytes += report.overdue_bytes;

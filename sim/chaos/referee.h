@@ -17,6 +17,8 @@ class Referee {
 
   // The donor has lost all it held.
   void note_destroyed(const Host& host);
+  // Its agent is about to restart beside its memory. With another disk it loses what is parked.
+  void note_restarted(const Host& host, bool on_another_disk);
   // The donor holds wrong bytes, which nobody may notice until they are read.
   void note_lying(const Host& host);
   // From now on the host is frozen, unreachable or cannot park, until note_healed().
@@ -68,6 +70,7 @@ class Referee {
     Instant start;
     uint64_t target;
     bool may_be_late = false;
+    bool follows_restart = false;  // Which has left more unsaved than the limit allows.
   };
 
   void finish(const Reclaim& reclaim, const ReclaimReport& report);

@@ -35,7 +35,10 @@ T one_of(Random& random, std::initializer_list<T> choices) {
 
 class Trial {
  public:
-  explicit Trial(uint64_t seed) : world_(seed), cluster_(world_, draw_cluster()) {
+  explicit Trial(uint64_t seed)
+      : world_(seed),
+        cluster_(world_, draw_cluster(seed)),
+        has_restarts_(seed >= kFirstSeedWithRestarts) {
     if (seed >= kFirstSeedWithRevivals) {
       revival_chance_ = one_of(random_, {0.01, 0.05, 0.3});
     }
@@ -70,17 +73,21 @@ class Trial {
   }
 
  private:
-  Cluster::Options draw_cluster() {
+  Cluster::Options draw_cluster(uint64_t seed) {
     const size_t hosts = 2 + random_.below(kMostHosts - 1);
     const size_t racks = random_.chance(0.3) ? hosts : 1 + random_.below(hosts);
-    return {hosts, racks, one_of<int64_t>(random_, {0, 100, kMaxDriftPpm}),
+    return {hosts,
+            racks,
+            one_of<int64_t>(random_, {0, 100, kMaxDriftPpm}),
             DonorOptions{.slab_size = slab_pages_ * page_size_,
                          .offer = (uint64_t{2} << random_.below(6)) * slab_pages_ * page_size_,
                          .park_grace = kParkGrace,
                          .unsaved_limit =
                              random_.chance(0.25) ? kUnsavedSlabs * slab_pages_ * page_size_ : 0,
                          .save_size = slab_pages_ * page_size_ / 4,
-                         .parking_window = 2 * slab_pages_ * page_size_}};
+                         .parking_window = 2 * slab_pages_ * page_size_},
+            /*zones=*/0,
+            seed >= kFirstSeedWithRestarts};
   }
 
   void populate() {
@@ -125,6 +132,10 @@ class Trial {
       for (uint64_t burst = random_.below(4); burst > 0; --burst) {
         start_some_work();
         world_.run_for(random_.between(0s, world_.conditions.latency + world_.conditions.jitter));
+      }
+      if (has_restarts_ && random_.chance(0.5)) {
+        nemesis_.restart_agents();
+        work_for(random_.between(0s, one_of<Duration>(random_, {50us, 200ms, 4s})));
       }
       const bool is_loss = random_.chance(i == likely_loss ? 0.6 : 0.12);
       is_loss ? nemesis_.destroy() : nemesis_.disturb();
@@ -376,6 +387,7 @@ class Trial {
 
   std::map<std::string, uint64_t> count() {
     const uint64_t slab_size = slab_pages_ * page_size_;
+    counts_["restarts_on_another_disk"] = nemesis_.restarts_on_another_disk();
     counts_["bouts_within_model"] = bouts_within_model_;
     counts_["bouts_beyond_model"] = bouts_beyond_model_;
     counts_["slabs_parked_by_reclaims"] = referee_.reclaimed().parked_bytes / slab_size;
@@ -399,6 +411,7 @@ class Trial {
   const uint64_t disk_rate_ = random_.chance(0.3) ? 8 * slab_pages_ * page_size_ : kGiB;
   const uint64_t containers_wanted_ = 1 + random_.below(kMostContainers);
   Cluster cluster_;
+  const bool has_restarts_;
   Referee referee_{cluster_};
   Nemesis nemesis_{cluster_, referee_};
 

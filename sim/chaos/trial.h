@@ -9,6 +9,8 @@ namespace spillway::sim {
 
 // From this seed on, volumes are also killed and revived, in the midst of the other faults.
 constexpr uint64_t kFirstSeedWithRevivals = 1'000'000'000;
+// From this one on, slabs also outlast their agents, which restart on the same disk or another.
+constexpr uint64_t kFirstSeedWithRestarts = 2'000'000'000;
 
 struct Verdict {
   std::optional<std::string> violation;

@@ -24,6 +24,7 @@ Cluster::Cluster(World& world, const Options& options)
     host.options.listen = host.machine.address(kPort);
     host.options.secrets = {kSecret};
     host.options.host_secret = Digest{};
+    host.machine.memory().outlasts_process = options.slabs_outlast_agents;
     start_agent(host);
     everyone->push_back(candidate_for(host));
   }
@@ -60,7 +61,16 @@ void Cluster::start_agent(Host& host) {
 void Cluster::kill_agent(Host& host) {
   host.donor.reset();
   host.release_messages.clear();
+  host.machine.memory().reboot();
   host.machine.resume();
+}
+
+void Cluster::restart_agent(Host& host, std::vector<SimulatedDisk::Left> disk) {
+  host.donor.reset();
+  host.release_messages.clear();
+  host.machine.disk().left = std::move(disk);
+  host.machine.resume();
+  start_agent(host);
 }
 
 void Cluster::cut_power(Host& host) {

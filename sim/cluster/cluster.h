@@ -43,6 +43,7 @@ class Cluster {
     int64_t max_drift_ppm = 0;
     DonorOptions donor;  // The site, address and secret are filled in.
     size_t zones = 0;    // Rack i is in zone i mod this, if there are any.
+    bool slabs_outlast_agents = false;
   };
 
   Cluster(World& world, const Options& options);
@@ -58,7 +59,10 @@ class Cluster {
   std::vector<Resident*> running();
 
   void start_agent(Host& host);
+  // Its memory goes with it.
   void kill_agent(Host& host);
+  // The next one finds its memory, and these slabs on its disk.
+  void restart_agent(Host& host, std::vector<SimulatedDisk::Left> disk);
   // Nothing is ever heard from its containers again, and nothing from its address until
   // start_agent().
   void cut_power(Host& host);

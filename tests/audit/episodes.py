@@ -10,6 +10,7 @@ import os
 import time
 
 from harness import MIB
+from harness.donor_disk import DISKS, OLD_DISKS
 from harness.throttle import HUNG
 
 from .stage import at_once
@@ -49,6 +50,14 @@ class Striker:
         self.inflict(self.stage.cut, hosts)
         self.inflict(self.stage.kill, hosts)
 
+    def restart_all_on(self, choices):
+        """A host that borrows keeps its directory, which also has its own volumes."""
+        stage = self.stage
+        in_place = [disk for disk in choices if disk != "moved"]
+        disks = {host: self.random.choice(in_place if host in stage.borrowing_hosts() else choices)
+                 for host in stage.hosts}
+        stage.restart_beside_memory(disks, lambda: self.linger(1, 2))
+
     def spoil_disks(self, hosts):
         self.inflict(self.stage.slow_disks, hosts, rate=self.random.choice((HUNG, MIB)))
 
@@ -60,6 +69,17 @@ def kill_rack(striker):
 
 def restart_rack_at_once(striker):
     striker.inflict(striker.stage.kill, striker.busiest_rack())
+
+
+def restart_all_and_reclaim(striker):
+    """Their memory has every page, so no disk that they come back with may cost one."""
+    striker.restart_all_on(DISKS)
+    reclaim_from_the_silent(striker)
+
+
+def restart_all_on_old_disks_and_reclaim(striker):
+    striker.restart_all_on(OLD_DISKS)
+    reclaim_from_the_silent(striker)
 
 
 def pause_hosts(striker):
@@ -217,5 +237,6 @@ WITHIN_MODEL = (kill_rack, restart_rack_at_once, pause_hosts, cut_off_one_way, f
                 reclaim_from_the_silent, reclaim_after_power_cut, kill_the_only_rack_in_reach,
                 outlast_the_lease, pile_up, reclaims_in_a_row, drain_and_kill_two_racks,
                 rotate_the_secret, squeeze_the_pool, reclaim_on_bad_disks,
-                kill_rack_beside_bad_disks)
+                kill_rack_beside_bad_disks, restart_all_and_reclaim,
+                restart_all_on_old_disks_and_reclaim)
 BEYOND_MODEL = (kill_many, kill_during_repair, all_reclaim_on_bad_disks)

@@ -8,7 +8,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import MIB, PAGE, Cluster, Device, machine_swap, process, throttle, wait_until
+from harness import MIB, PAGE, Cluster, Device, donor_disk, machine_swap, process, throttle, wait_until
 
 from .network import Network
 from .record import Account, Outage, Reclaim, Recovery, Release
@@ -90,6 +90,21 @@ class Stage:
             self.record.outages.append(Outage(host.name, began, time.monotonic()))
 
         return lambda: at_once(restart, hosts)
+
+    def restart_beside_memory(self, disks, linger):
+        """Takes one of donor_disk.DISKS for each host. Returns once they have saved all again."""
+        hosts = list(disks)
+        backups = dict(zip(hosts, at_once(donor_disk.back_up, hosts)))
+        linger()
+        self.note("restart on", disks)
+        began = time.monotonic()
+
+        def restart(host):
+            donor_disk.restart_on(host, disks[host], backups[host], self.network.wrapper(host))
+            self.record.outages.append(Outage(host.name, began, time.monotonic()))
+
+        at_once(restart, hosts)
+        self._await_release("saving after a restart", lambda: all(map(donor_disk.has_saved_all, hosts)))
 
     def pause(self, hosts):
         """Stops the agents and their hosts' borrowers. Returns what resumes them."""

@@ -22,6 +22,7 @@ PLANTED_BUGS = {
     "early_acknowledgement": ("P1", ["kill_the_only_rack_in_reach"] * 4),
     "last_copy_dropped": ("P1", ["reclaim_after_power_cut"] * 2),
     "lease_never_freed": ("P5", ["restart_rack_at_once"]),
+    "old_disk_trusted": ("P1", ["restart_all_on_old_disks_and_reclaim"] * 2),
     "stale_copy_served": ("P2", ["restart_rack_at_once", "all_reclaim", "flap"] * 2),
 }
 
@@ -53,6 +54,12 @@ def test_no_promise_is_broken_within_the_fault_model():
 @pytest.mark.alone
 def test_no_promise_to_a_device_is_broken_beyond_the_fault_model():
     assert audit("--programs", "--episodes", "kill_many").returncode == 0
+
+
+@pytest.mark.alone
+def test_no_promise_is_broken_when_agents_restart_beside_their_memory():
+    episodes = ("restart_all_and_reclaim", "restart_all_on_old_disks_and_reclaim")
+    assert audit("--programs", "--episodes", *episodes).returncode == 0
 
 
 @pytest.mark.guest

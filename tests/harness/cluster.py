@@ -98,7 +98,7 @@ class Host(Daemon):
     def wipe(self):
         """The same, and removes the slabs that it has left on its disk."""
         self.lose_memory()
-        for folder in (self.directory / "disk").glob("slabs-*"):
+        for folder in self.directory.glob("disk*/slabs-*"):
             shutil.rmtree(folder)
 
     def restart(self, wrapper=(), keep_slabs=False):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from bench.chaos import FIRST_WITH_REVIVALS, failures, run_all, run_seeds, total_counts
+from bench.chaos import FIRST_WITH_RESTARTS, FIRST_WITH_REVIVALS, failures, run_all, run_seeds, total_counts
 from harness import ROOT
 
 SLICE = 150
@@ -27,6 +27,12 @@ def test_kills_and_revivals_among_them_break_no_promise():
     assert total_counts(verdicts)["revivals"] > 1000
 
 
+def test_restarts_of_agents_beside_their_memory_break_no_promise():
+    verdicts = run_all(range(FIRST_WITH_RESTARTS, FIRST_WITH_RESTARTS + SLICE // 2))
+    assert failures(verdicts) == []
+    assert total_counts(verdicts)["restarts_on_another_disk"] > 500
+
+
 def test_many_lost_pages_of_a_code_fail_instead_of_being_gathered_for_ever():
     assert failures(run_seeds(range(6391786, 6391787))) == []
 
@@ -49,6 +55,7 @@ def test_a_planted_bug_is_caught(patch):
     """By the check of the promise that it breaks, though in some seeds another is there first."""
     promise = patch.read_text().partition(":")[0]
     first = FIRST_WITH_REVIVALS if patch.stem.endswith("_revived") else 0
+    first = FIRST_WITH_RESTARTS if patch.stem == "old_disk_trusted" else first
     seeds = range(first, first + 3000)
     while seeds:
         last = run_seeds(seeds, f"planted_{patch.stem}")[-1]

@@ -23,11 +23,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import MIB, Cluster, machine_swap, wait_until
+from harness import MIB, Cluster, donor_disk, machine_swap, wait_until
 from harness.container import Container
 from harness.memory_testers import TOOLS, WITHOUT_LOCKING
 from harness.puppet import PROGRAMS, hazard_names
 
+OFFER = "1G"
 REPAIR_SECONDS = 30
 HUNG_AFTER_SECONDS = 180
 COMPLAINT = re.compile(r"spillway (error|critical)|FAILED")
@@ -58,7 +59,7 @@ class Hosts:
 
     def __init__(self, cleanup):
         cleanup.enter_context(machine_swap.reserved())
-        cluster = cleanup.enter_context(Cluster(hosts=5, lend="1G", slab="4M", engine="swap"))
+        cluster = cleanup.enter_context(Cluster(hosts=5, lend=OFFER, slab="4M", engine="swap"))
         cleanup.callback(machine_swap.turn_off)
         self.home, *self.donors = cluster.hosts
         self.harming_a_donor = threading.Lock()
@@ -102,8 +103,9 @@ class Harms:
             repeated.append(self.pause_the_swap_server)
         repeated = self._draws.sample(repeated, self._draws.randint(0, 2))
         kill_at = self._draws.randrange(12)
+        rare = {self._draws.randrange(48): self.restart_all_donors, kill_at: self.kill_a_donor}
         for turn in itertools.count():
-            yield self.kill_a_donor if turn == kill_at else self._draws.choice(repeated or [None])
+            yield rare.get(turn) or self._draws.choice(repeated or [None])
 
     def pause_run(self):
         self._pause_briefly(lambda: [self._container.process.pid])
@@ -123,6 +125,22 @@ class Harms:
         with self._hosts.harming_a_donor:
             wait_until(self._hosts.is_whole, "protection is whole", REPAIR_SECONDS)
             self._draws.choice(self._hosts.donors).restart()
+
+    def restart_all_donors(self):
+        """Beside their memory, on any disk. Then they reclaim, so that their disks are read."""
+        donors = self._hosts.donors
+        with self._hosts.harming_a_donor:
+            wait_until(self._hosts.is_whole, "protection is whole", REPAIR_SECONDS)
+            backups = [donor_disk.back_up(donor) for donor in donors]
+            self._linger()
+            disk = self._draws.choice(donor_disk.DISKS)
+            for donor, backup in zip(donors, backups):
+                donor_disk.restart_on(donor, disk, backup)
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(lambda donor: donor.command("reclaim", "1T", check=False), donors))
+            for donor in donors:
+                wait_until(lambda: donor.lent_bytes() == 0, "it has parked all", REPAIR_SECONDS)
+                donor.lend(OFFER)
 
     def _pause_briefly(self, pids):
         for number in (signal.SIGSTOP, signal.SIGCONT):
