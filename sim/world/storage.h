@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/size.h"
 #include "env/disk.h"
 #include "env/memory.h"
 
@@ -30,6 +31,7 @@ class SimulatedDisk final : public Disk {
   Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) override;
   std::vector<KeptSlab> take_kept() override;
   uint64_t loading_bytes() const override { return is_loading ? kPageSize : 0; }
+  uint64_t room() const override { return minus_or_zero(limit, used_); }
   uint64_t used() const;
   // What the next process would find if this one died now.
   std::vector<Left> back_up() const;

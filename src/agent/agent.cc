@@ -51,11 +51,6 @@ std::vector<Holding> holdings_of(const std::vector<TenantStats>& tenants) {
   return holdings;
 }
 
-// A volume knows a donor by its address, so slabs are of no use to an agent at another.
-Path slab_folder_of(const AgentConfig& config) {
-  return config.terms.system.disk_directory / ("slabs-" + config.donor.listen.to_string());
-}
-
 VolumeStats totals_of(VolumeStats counters, const std::vector<BorrowerStatus>& borrowers) {
   for (const BorrowerStatus& borrower : borrowers) {
     add_present_state(counters, borrower.volume);
@@ -134,12 +129,17 @@ Status Agent::start_lending() {
                              .disk_limit = config_.park_limit,
                              .site = config_.donor.site,
                              .slab_folder = slab_folder_of(config_),
-                             .memory_folder = memory_folder_of(config_)};
+                             .memory_folder = memory_folder_of(config_),
+                             .earlier_slab_folders = slab_folders_of_same_port(config_)};
   TRY_ASSIGN(system_, SystemEnvironment::create(loop_, system, SystemEnvironment::Lends::kYes));
   system_->disk().set_floor(config_.disk_floor_percent);
   config_.donor.host_secret = load_host_secret(system.disk_directory);
   config_.donor.repair_rate = config_.terms.repair_rate;
   config_.donor.is_own_volume = [this](VolumeId id) { return roster_ && roster_->lists(id); };
+  config_.donor.is_peer = [this](const Address& address) {
+    return roster_ &&
+           std::ranges::count(roster_->terms().candidates, address, &Candidate::address) != 0;
+  };
   config_.donor.answer_whose = [this](const WhoseQuestion& question) {
     return roster_ ? roster_->answer_whose(question.id) : WhoseAnswer();
   };

@@ -8,6 +8,7 @@ namespace {
 
 // For the agent itself, and the swap server beside it.
 constexpr uint64_t kOwnUseDivisor = 8;
+constexpr std::string_view kSlabFolderPrefix = "slabs-";
 
 }  // namespace
 
@@ -20,6 +21,26 @@ Path memory_folder_of(const AgentConfig& config) {
   std::string name = file.relative_path();
   std::ranges::replace(name, '/', '-');
   return config.swap.modelled ? Path() : Path("/run/spillway-slabs") / name;
+}
+
+Path slab_folder_of(const AgentConfig& config) {
+  return config.terms.system.disk_directory /
+         (std::string(kSlabFolderPrefix) + config.donor.listen.to_string());
+}
+
+std::vector<Path> slab_folders_of_same_port(const AgentConfig& config) {
+  const Address& own = config.donor.listen;
+  std::vector<Path> folders = list_folder(config.terms.system.disk_directory).value_or({});
+  std::erase_if(folders, [&](const Path& folder) {
+    const std::string name = folder.filename();
+    if (!name.starts_with(kSlabFolderPrefix)) {
+      return true;
+    }
+    const Result<Address> other = Address::parse(name.substr(kSlabFolderPrefix.size()));
+    return !other || *other == own || other->port != own.port ||
+           !(other->is_wildcard() || own.is_wildcard());
+  });
+  return folders;
 }
 
 bool can_take_over_slabs(const AgentConfig& present, const AgentConfig& next) {

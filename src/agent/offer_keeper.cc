@@ -24,6 +24,11 @@ OfferKeeper::OfferKeeper(Clock& clock, Donor& donor, LocalLoans& loans,
     spdlog::warn("lending at most {}, to stay within the memory limit of this agent's cgroup",
                  format_size(ceiling_));
   }
+  if (const uint64_t excess = minus_or_zero(donor.stats().lent_bytes, std::min(allowed_, ceiling_));
+      excess != 0) {
+    spdlog::info("the last agent has lent {} more than this one may", format_size(excess));
+    start_reclaim(excess, [](const ReclaimReport&) {});
+  }
   check_memory();
 }
 

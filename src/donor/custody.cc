@@ -96,6 +96,9 @@ Result<Outcome> take_charter(Ledger& ledger, Slab& slab, const Charter& charter)
       charter.volume() != slab.tenant.key) {
     return failure("it sent a charter that does not name its slab, or has another key");
   }
+  if (gives_custody && !ledger.options().accepts_holders_custody) {
+    return Outcome::kReadOnly;
+  }
   const bool is_handover = gives_custody && !is_in_holders_custody(slab);
   const bool has_lost_its_header = slab.header.clock == kLostClock;
   if (is_in_holders_custody(slab) && !extends(charter, *charter_of(slab))) {

@@ -78,6 +78,7 @@ class LeasingDonor final : public Donor, private Session::Host {
       return session.is_admitted() && std::ranges::count(secrets, session.secret()) == 0;
     });
     ledger_.options().secrets = std::move(secrets);
+    peers_.links.review_secrets();
   }
 
   void reclaim(uint64_t bytes, std::function<void(const ReclaimReport&)> done) override {
@@ -123,9 +124,12 @@ class LeasingDonor final : public Donor, private Session::Host {
     stats.offer_bytes = ledger_.options().offer;
     writes_->add_to(stats);
     stats.overdue_bytes = reclaimer_.overdue_bytes();
-    // A drain is over only when a restart would find nothing.
+    // A drain is over only when a restart would find nothing, or the disk is past waiting for.
+    const Disk& disk = ledger_.env().disk;
+    const bool fails_to_clear = disk.fails_to_clear();
+    stats.disk_unfit |= fails_to_clear ? 1 : 0;
     stats.parked_bytes += loading_bytes_;
-    stats.parked_bytes += reclaimer_.is_draining() ? ledger_.env().disk.erasing_bytes() : 0;
+    stats.parked_bytes += reclaimer_.is_draining() && !fails_to_clear ? disk.erasing_bytes() : 0;
     for (const auto& [token, tenant] : ledger_.tenants()) {
       stats.abandoned_bytes += tenant.is_abandoned() ? tenant.parked_bytes() : 0;
       stats.retained_bytes += tenant.is_retained() ? tenant.parked_bytes() : 0;
@@ -284,6 +288,7 @@ class LeasingDonor final : public Donor, private Session::Host {
       return tenant.slabs.empty() && tenant.sessions == 0 && tenant.need_left == 0s;
     });
     ledger_.quotas().recount(ledger_.tenants());
+    ledger_.find_missing_disks();
     fair_share_.review(kTick);
     disk_floor_.review();
     cut_off_saver_.review();

@@ -61,6 +61,9 @@ Fetcher::Fetcher(Ledger& ledger, WritePolicy& writes, PeerLinks& links)
 
 void Fetcher::order(Tenant& tenant, const Charter& charter, const FetchOrder& order,
                     Fetch::Done done) {
+  if (charter.terms.custody == Custody::kHolders && !ledger_.options().accepts_holders_custody) {
+    return done(Outcome::kReadOnly, {});
+  }
   const SlabId id = charter.hosts[order.heir].slab;
   if (const Slab* const slab = tenant.find(id); slab != nullptr && is_copy_for(*slab, charter)) {
     const auto running = std::ranges::find(fetches_, slab, &Fetch::slab);

@@ -81,6 +81,10 @@ Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms, bool f
   if (stats_.lent_bytes > terms.max_lent) {
     return Outcome::kOutdated;
   }
+  if (!for_repair && has_disk_only_for_repairs()) {
+    log_lack_of_disk("the rest of the disk is kept for repairs");
+    return Outcome::kNoRoom;
+  }
   std::unique_ptr<DiskSlab> disk;
   if (options_.has_disk && (disk = reserve_disk(tenant, id)) == nullptr) {
     return Outcome::kNoRoom;
@@ -148,14 +152,25 @@ std::unique_ptr<DiskSlab> Ledger::reserve_disk(const Tenant& tenant, SlabId id) 
   if (disk) {
     return *std::move(disk);
   }
+  log_lack_of_disk(disk.error().message);
+  return nullptr;
+}
+
+// Where the disk allows less than the offer, the reserve is a part of what it allows.
+bool Ledger::has_disk_only_for_repairs() const {
+  const uint64_t room = options_.has_disk ? std::min(env_.disk.room(), options_.offer) : 0;
+  return room >= options_.slab_size && stats_.lent_bytes + room < options_.offer &&
+         room - options_.slab_size < options_.reserve_of(stats_.lent_bytes + room);
+}
+
+void Ledger::log_lack_of_disk(std::string_view reason) {
   if (const Instant now = env_.clock.now(); now - kLogInterval >= disk_full_logged_at_) {
     disk_full_logged_at_ = now;
     spdlog::warn(
         "lending no more than {}, since more could not be parked: {}. If some of the {} that is "
         "parked belongs to hosts that are gone, use `spillway forget`",
-        format_size(stats_.lent_bytes), disk.error().message, format_size(stats_.parked_bytes));
+        format_size(stats_.lent_bytes), reason, format_size(stats_.parked_bytes));
   }
-  return nullptr;
 }
 
 void Ledger::set_standing(Slab& slab, Standing standing) {
@@ -199,6 +214,17 @@ void Ledger::find_disk_for(Slab& slab) {
     slab.disk = reserve_disk(slab.tenant, slab.id);
     learn_agent(slab);
   }
+}
+
+void Ledger::find_missing_disks() {
+  bool has_room = options_.has_disk;
+  for_each_slab([&](Slab& slab) {
+    if (has_room && !slab.disk) {
+      find_disk_for(slab);
+      has_room = slab.disk != nullptr;
+      wake_write_policy_();
+    }
+  });
 }
 
 bool Ledger::can_park(const Slab& slab) const {

@@ -91,6 +91,8 @@ class Ledger {
   // reboot the memory must be free, and the pages must be kept in case that was no reboot.
   // They must also outlast a stop of this donor.
   void find_disk_for(Slab& slab);
+  // For the slabs that have outlasted a donor, and found no room on its disk then.
+  void find_missing_disks();
   // A slab that may leave memory can always be parked; others, unless the disk fails or is busy
   // enough.
   bool can_park(const Slab& slab) const;
@@ -134,6 +136,8 @@ class Ledger {
   void continue_parking(Slab& slab);
   void leave_on_disk(Slab& slab);
   void on_save_ended(Slab& slab, const Status& saved);
+  bool has_disk_only_for_repairs() const;
+  void log_lack_of_disk(std::string_view reason);
   void on_stamp_ended(Slab& slab, const Status& stamped);
   std::unique_ptr<DiskSlab> reserve_disk(const Tenant& tenant, SlabId id);
 

@@ -67,6 +67,16 @@ struct DonorOptions {
   // Bytes a second that it sends to other donors for stripes that still have two copies.
   uint64_t repair_rate = 1 * kGiB;
 
+  // Whether volumes may put slabs in their holders' custody. Page-outs to those wait for no disk,
+  // and in a reclaim the donors move them among themselves. Off, and no setting turns it on: no
+  // volume asks for it yet, and any holder of the secret could escape `unsaved_limit` with it, and
+  // make reclaims late. Turn it on when volumes keep three copies in memory alone. See
+  // journal/bug-2210-donors-obey-any-charter.md.
+  bool accepts_holders_custody = false;
+  // Whether this is the address of a member of the cluster. Borrowers name the addresses that it is
+  // to copy from, and it calls no other. If unset, it calls any.
+  std::function<bool(const Address&)> is_peer;
+
   // What this host's agent knows of a volume that names it in its charters. Any donor may ask.
   std::function<WhoseAnswer(const WhoseQuestion&)> answer_whose;
   // Whether a volume lives on this host, by whatever name its donors know that.

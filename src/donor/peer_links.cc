@@ -20,15 +20,21 @@ constexpr Duration kLinkLogInterval = 10s;
 
 class PeerLinks::Link final : private Call::Caller {
  public:
-  Link(PeerLinks& links, const Address& address)
+  Link(PeerLinks& links, const Address& address, bool is_known)
       : links_(links),
         clock_(links.ledger_.env().clock),
         address_(address),
         step_timer_(clock_.new_timer([this] { step(); })),
         flush_timer_(clock_.new_timer([this] { call_->channel().flush(); })) {
-    if (links.size() <= kMaxPeerLinks) {
+    if (is_known && links.size() <= kMaxPeerLinks) {
       connect();
     } else {
+      step_timer_->set_soon();
+    }
+  }
+
+  void review_secret() {
+    if (!has_valid_secret()) {
       step_timer_->set_soon();
     }
   }
@@ -86,10 +92,15 @@ class PeerLinks::Link final : private Call::Caller {
     }
   }
 
+  bool has_valid_secret() const {
+    return call_ && std::ranges::count(links_.ledger_.options().secrets, call_->secret()) != 0;
+  }
+
   void step() {
     const Instant now = clock_.now();
-    if (!call_ || std::ranges::count(links_.ledger_.options().secrets, call_->secret()) == 0) {
-      return fail("there are too many links, or the secret has changed");
+    if (!has_valid_secret()) {
+      return fail(call_ ? "the secret has changed"
+                        : "it is not among this host's `peers`, or there are too many links");
     }
     const bool is_owed = !is_up() || is_pinging_ || !requests_.empty();
     silence_ = is_owed ? silence_ + kLinkStep : 0s;
@@ -209,6 +220,16 @@ void PeerLinks::send(const Address& peer, Request request) {
   link_to(peer).send(std::move(request));
 }
 
+void PeerLinks::send_to_host_of(const Tenant& tenant, const Address& agent, Request request) {
+  link_to(agent, /*is_known=*/agent.ip == tenant.origin).send(std::move(request));
+}
+
+void PeerLinks::review_secrets() {
+  for (const auto& [address, link] : links_) {
+    link->review_secret();
+  }
+}
+
 void PeerLinks::keep(const Address& peer, bool may_call) {
   const auto failed = failed_at_.find(peer);
   const bool is_resting =
@@ -232,10 +253,11 @@ void PeerLinks::learn_key(const Address& peer, std::function<void()> done) {
   link_to(peer).learn_key(std::move(done));
 }
 
-PeerLinks::Link& PeerLinks::link_to(const Address& peer) {
+PeerLinks::Link& PeerLinks::link_to(const Address& peer, bool is_known) {
   std::unique_ptr<Link>& link = links_[peer];
   if (!link) {
-    link = std::make_unique<Link>(*this, peer);
+    const auto& is_peer = ledger_.options().is_peer;
+    link = std::make_unique<Link>(*this, peer, is_known || !is_peer || is_peer(peer));
   }
   link->note_use();
   return *link;

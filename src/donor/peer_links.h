@@ -33,7 +33,10 @@ class PeerLinks {
   PeerLinks(const Ledger& ledger, const KeyPair& key);
   ~PeerLinks();
 
+  // Only known peers are called. Requests to any other address fail at once.
   void send(const Address& peer, Request request);
+  // The same, but the address may also be on the host that this volume has called from.
+  void send_to_host_of(const Tenant& tenant, const Address& agent, Request request);
   // Keeps the link up for a while longer, so that a request will wait for no handshake. If there
   // is none, it makes one if it may call.
   void keep(const Address& peer, bool may_call);
@@ -43,6 +46,9 @@ class PeerLinks {
   // Calls `done` once has_key() is up to date. It waits for nothing that the peer has to look up.
   void learn_key(const Address& peer, std::function<void()> done);
 
+  // Ends the links that were made with a secret that is no longer in force.
+  void review_secrets();
+
   // When it last sent anything on this donor's link to it. Long ago if there is none.
   Instant heard_at(const Address& peer) const;
   size_t size() const { return links_.size(); }
@@ -50,7 +56,7 @@ class PeerLinks {
  private:
   class Link;
 
-  Link& link_to(const Address& peer);
+  Link& link_to(const Address& peer, bool is_known = false);
 
   const Ledger& ledger_;
   const KeyPair& key_;

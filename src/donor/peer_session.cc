@@ -53,6 +53,10 @@ Status PeerSession::serve(const Header& request, Bytes body) {
     answer_whose(request, *whose);
   } else if (const auto order = parse_fetch(body, request.slab, /*owner=*/nullptr);
              kind == Kind::kFetch && order) {
+    if (!ledger_.options().accepts_holders_custody) {
+      reply(request, Outcome::kReadOnly);
+      return {};
+    }
     as_host(request, order->charter.hosts[order->order.sender].address,
             [=, this] { fetch(request, *order); });
   } else {

@@ -48,11 +48,12 @@ void ask_whose(Ledger& ledger, PeerLinks& links, Tenant& tenant) {
   tenant.next_whose_at = tenant.silence + gap_after(tenant.silence);
   const Address agent = tenant.agent_to_call();
   const WhoseQuestion question{tenant.key, tenant.volume_id, own_address_for(tenant)};
-  links.send(agent, {{.kind = Kind::kWhose},
-                     concatenate({bytes_of(question)}),
-                     [&ledger, volume = tenant.key](Outcome /*outcome*/, Bytes body) {
-                       hear_whose(ledger, volume, body);
-                     }});
+  links.send_to_host_of(tenant, agent,
+                        {{.kind = Kind::kWhose},
+                         concatenate({bytes_of(question)}),
+                         [&ledger, volume = tenant.key](Outcome /*outcome*/, Bytes body) {
+                           hear_whose(ledger, volume, body);
+                         }});
 }
 
 }  // namespace spillway

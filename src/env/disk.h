@@ -115,7 +115,11 @@ class Disk {
   virtual uint64_t erasing_bytes() const { return 0; }
   // Whether there are any such, or any that could not be erased.
   virtual bool may_bring_back_erased() const { return erasing_bytes() != 0; }
+  // Whether it hangs in an erasure, or has refused to free room. It keeps trying.
+  virtual bool fails_to_clear() const { return false; }
 
+  // About how much more could be allocated. It never waits for the disk.
+  virtual uint64_t room() const = 0;
   // How far its file system has fallen below the room that is to be left to others.
   virtual uint64_t bytes_below_floor() const { return 0; }
 

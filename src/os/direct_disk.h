@@ -44,7 +44,9 @@ class DirectDisk final : public Disk {
   uint64_t loading_bytes() const override { return awaits_files_ ? kPageSize : loading_.load(); }
   uint64_t erasing_bytes() const override { return erasing_; }
   bool may_bring_back_erased() const override { return erasing_ != 0 || erasure_failed_; }
+  bool fails_to_clear() const override;
   size_t releases_queued() const override { return releases_queued_; }
+  uint64_t room() const override;
   uint64_t bytes_below_floor() const override;
 
   // Nothing is allocated that would leave less than this part of the file system free.
@@ -84,6 +86,7 @@ class DirectDisk final : public Disk {
 
   Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size, Bytes label);
   static void close_if_vacated(Lane& lane);
+  void clear_again();
   Folder& add_folder();
   Folder& folder_at(const Path& path);
   SlabFile& file_for(Folder& folder, size_t lane, uint64_t size, bool lasting);
@@ -93,7 +96,7 @@ class DirectDisk final : public Disk {
   uint64_t room_for(const SlabFile& file) const;  // In its file system.
   bool has_plenty(const SlabFile& file) const;
   Result<uint64_t> set_aside(SlabFile& file);         // Returns the position.
-  Status prepare(SlabFile& file, uint64_t position);  // On its worker, after each set_aside().
+  Status prepare(SlabFile& file, uint64_t position);  // On its worker.
 
   EventLoop& loop_;
   Path directory_;
@@ -109,6 +112,8 @@ class DirectDisk final : public Disk {
   std::atomic<size_t> releases_queued_ = 0;
   std::atomic<size_t> releases_put_off_ = 0;
   std::atomic<bool> erasure_failed_ = false;
+  std::atomic<Instant> erased_at_{};  // When the last erasure ended, or one was first asked for.
+  std::unique_ptr<Timer> clearing_timer_ = loop_.new_timer([this] { clear_again(); });
 
   std::mutex mutex_;
   Status open_status_;        // Of the last file that was to be made. Guarded by the mutex.

@@ -63,6 +63,21 @@ Status check_is_never_swapped(const Path& folder) {
   return {};
 }
 
+// A tmpfs that has a size, or any under strict overcommit, may refuse a page when it is first
+// touched, and that is a SIGBUS. Either can be set at any time. Reserving always would make each
+// lease wait for its pages.
+bool reserve_if_refusable(const Fd& file) {
+  struct statfs system {};
+  struct stat entry {};
+  if (::fstatfs(file.get(), &system) != 0 || ::fstat(file.get(), &entry) != 0) {
+    return false;
+  }
+  const bool is_refusable =
+      system.f_blocks != 0 || read_file("/proc/sys/vm/overcommit_memory").value_or("") == "2\n";
+  return !is_refusable || entry.st_blocks * S_BLKSIZE >= entry.st_size ||
+         ::fallocate(file.get(), 0, 0, entry.st_size) == 0 || errno == EOPNOTSUPP;
+}
+
 Fd make_file_system(const char* type, std::initializer_list<std::array<const char*, 2>> options) {
   const Fd context(::fsopen(type, FSOPEN_CLOEXEC));
   const auto set = [&](const auto& option) {
@@ -148,10 +163,8 @@ MemoryFolder::FileNumber MemoryFolder::next_file_number() {
 Result<Fd> MemoryFolder::create_slab(FileNumber file, uint64_t size) const {
   Fd slab(::openat(folder_.get(), file_name_of(file).c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC,
                    0600));
-  // Under strict overcommit a tmpfs may refuse a page later, and the fault would be fatal.
-  const auto end = static_cast<off_t>(size);
-  if (slab && ::ftruncate(slab.get(), end) == 0 &&
-      (!is_overcommit_strict_ || ::fallocate(slab.get(), 0, 0, end) == 0 || errno == EOPNOTSUPP)) {
+  if (slab && ::ftruncate(slab.get(), static_cast<off_t>(size)) == 0 &&
+      reserve_if_refusable(slab)) {
     return slab;
   }
   Error error = errno_failure("make a slab in {}", path_.string());
@@ -162,7 +175,11 @@ Result<Fd> MemoryFolder::create_slab(FileNumber file, uint64_t size) const {
 }
 
 Result<Fd> MemoryFolder::open_slab(FileNumber file) const {
-  return open_file(path_ / file_name_of(file), O_RDWR);
+  TRY_ASSIGN(Fd slab, open_file(path_ / file_name_of(file), O_RDWR));
+  if (!reserve_if_refusable(slab)) {
+    return errno_failure("find memory for the rest of a slab in {}", path_.string());
+  }
+  return slab;
 }
 
 // An earlier agent may live on in a thread that waits for swap, and so may its mappings.

@@ -55,7 +55,6 @@ class MemoryFolder {
   Path path_;
   Fd folder_;
   Fd table_;
-  bool is_overcommit_strict_ = read_file("/proc/sys/vm/overcommit_memory").value_or("") == "2\n";
   uint32_t last_file_number_ = 0;
   uint32_t slot_count_ = 0;
   std::vector<Slot> free_slots_;

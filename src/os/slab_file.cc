@@ -217,11 +217,29 @@ void SlabFile::give_back(uint64_t position) {
                                static_cast<off_t>(stride())) == 0) {
     const std::lock_guard lock(mutex_);
     free_.push_back(position);
+  } else if (errno != EOPNOTSUPP) {
+    uncleared_.push_back(position);
+    has_uncleared_ = true;
   }
 }
 
+void SlabFile::clear_again() {
+  // A disk that still refuses is asked only once.
+  while (!uncleared_.empty() && make_writable()) {
+    const size_t count = uncleared_.size();
+    const uint64_t position = uncleared_.back();
+    uncleared_.pop_back();
+    give_back(position);
+    if (uncleared_.size() == count) {
+      break;
+    }
+  }
+  has_uncleared_ = !uncleared_.empty();
+}
+
 void SlabFile::close() {
-  is_open_ = false;
+  is_open_ = has_uncleared_ = false;
+  uncleared_.clear();
   file_.reset();
 }
 

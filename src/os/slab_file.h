@@ -40,6 +40,7 @@ class SlabFile {
   // The same for as long as this object lasts. It is of use once a place has been prepared.
   int descriptor() const { return file_.get(); }
   bool is_open() const { return is_open_; }
+  bool has_uncleared_places() const { return has_uncleared_; }
   uint64_t slab_size() const { return slab_size_; }
 
   // A named file that is there already keeps its places, unread, for the next process.
@@ -51,8 +52,12 @@ class SlabFile {
   Status prepare(uint64_t position);
   Status write_header(const Header& header) const;
   Status erase_header(uint64_t position);
+  // Call it before writing to a place that load() has found.
+  Status make_writable();
   // Once nothing more can be written there.
   void give_back(uint64_t position);
+  // Repeats that for the places that the file system has refused to clear.
+  void clear_again();
   // Lets go of the file for good, so that its file system can be unmounted.
   void close();
 
@@ -63,7 +68,6 @@ class SlabFile {
  private:
   Status open_behind_unread_places();
   Status adopt(Fd file);
-  Status make_writable();
   Result<std::optional<Header>> read_header(uint64_t position) const;
   uint64_t stride() const { return header_size_ + slab_size_; }
 
@@ -74,9 +78,11 @@ class SlabFile {
   Fd file_;
   std::atomic<bool> is_open_ = false;
   std::atomic<uint64_t> start_ = 0;
-  uint64_t end_ = 0;           // Of the places that have ever been taken.
-  uint64_t file_size_ = 0;     // The worker's.
-  bool is_read_only_ = false;  // The same.
+  uint64_t end_ = 0;                 // Of the places that have ever been taken.
+  uint64_t file_size_ = 0;           // The worker's.
+  bool is_read_only_ = false;        // The same.
+  std::vector<uint64_t> uncleared_;  // The same.
+  std::atomic<bool> has_uncleared_ = false;
 
   std::mutex mutex_;
   std::vector<uint64_t> free_;  // Guarded by the mutex.

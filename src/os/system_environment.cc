@@ -31,15 +31,26 @@ Result<std::unique_ptr<SystemEnvironment>> SystemEnvironment::create(EventLoop& 
   std::unique_ptr<SystemEnvironment> system(new SystemEnvironment(loop));
   system->network_ = std::make_unique<TcpNetwork>(loop);
   TRY_ASSIGN(auto memory_folder, open_memory_folder(options.memory_folder));
-  std::vector<Path> earlier_folders;
+  std::vector<Path> earlier_folders = options.earlier_slab_folders;
   if (memory_folder && !options.slab_folder.empty()) {
-    TRY_ASSIGN(earlier_folders, memory_folder->note_disk_folder(absolute(options.slab_folder)));
+    TRY_ASSIGN(const std::vector<Path> noted,
+               memory_folder->note_disk_folder(absolute(options.slab_folder)));
+    std::ranges::copy(noted, std::back_inserter(earlier_folders));
   }
   system->memory_ = std::make_unique<HugePageMemory>(
       loop, lends == Lends::kYes ? HugePageMemory::kDonorsWorkers : 0, std::move(memory_folder));
   auto disk = std::make_unique<DirectDisk>(loop, options.disk_directory, options.disk_limit);
   if (!options.slab_folder.empty()) {
     if (const Status kept = disk->keep_in(options.slab_folder, earlier_folders); !kept) {
+      // Borrowers would be told that the slabs in it are gone, and would later have them deleted.
+      if (std::error_code unknown; exists(symlink_status(options.slab_folder, unknown))) {
+        return kept.error().code == EWOULDBLOCK
+                   ? kept.error()
+                   : failure(
+                         "cannot use {}, which may hold borrowers' pages. It must be a directory, "
+                         "not a link, that belongs to this user and that no other can write",
+                         options.slab_folder.string());
+      }
       spdlog::error("slabs will not survive a restart: {}", kept.error().message);
     }
   }

@@ -29,8 +29,9 @@ struct SystemOptions {
 
   Site site;  // Matters only to link caps.
   LinkOptions links;
-  Path slab_folder;    // For slabs that are to outlast the process; else empty.
-  Path memory_folder;  // The same for their memory: see MemoryFolder.
+  Path slab_folder;                        // For slabs that are to outlast the process; else empty.
+  Path memory_folder;                      // The same for their memory: see MemoryFolder.
+  std::vector<Path> earlier_slab_folders;  // Besides those that the memory folder knows of.
 };
 
 // The real world: TCP, a disk with direct I/O, and memory on huge pages, all reporting to one

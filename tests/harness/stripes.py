@@ -26,7 +26,7 @@ class Stripes:
         self._key = wire.volume_key(os.urandom(32))
         self._names = struct.pack("<88s32sQ", b"stripes\0borrower", wire.public_half(self._key), 7)
         self._tokens = [X25519PrivateKey.generate() for _ in cluster.hosts]
-        self._addresses = [wire.address_of(host.status()["listen"]) for host in cluster.hosts]
+        self.addresses = [wire.address_of(host.status()["listen"]) for host in cluster.hosts]
         self._lines = {}
 
     def close(self):
@@ -53,7 +53,7 @@ class Stripes:
                 + self._entry(sender, stripe))
 
     def _entry(self, host, stripe):
-        ip, port = self._addresses[host]
+        ip, port = self.addresses[host]
         return struct.pack("<32sI16sHBB", wire.public_half(self._tokens[host]), stripe,
                            socket.inet_pton(socket.AF_INET6, f"::ffff:{ip}"), port, host % 3, host)
 

@@ -28,7 +28,7 @@ def small_disk(cleanup, tmp_path):
 
 def test_it_stops_lending_at_the_floor_and_gives_room_back(small_disk, start_cluster, start_device):
     borrower, donor, _, spare = start_cluster(hosts=4, slab="2M")
-    donor.configure(disk_directory=str(small_disk), disk_floor_percent=20)
+    donor.configure(disk_directory=str(small_disk), disk_floor_percent=20, reserve_percent=0)
     donor.restart()
     spare.lend(0)
     device = start_device(borrower, DISK)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import MIB, PAGE, wait_until
+from harness import MIB, PAGE, spillway, wait_until
 from harness.checks import assert_same, needs_root
 
 pytestmark = needs_root
@@ -108,3 +108,54 @@ def test_a_restart_on_the_same_disk_saves_nothing_again(pool):
     device.process.send_signal(signal.SIGCONT)
     assert status["lent_bytes"] >= SIZE
     assert (status["unsaved_bytes"], status["saved_bytes"]) == (0, 0)
+
+
+def test_an_agent_that_cannot_use_its_folder_of_slabs_does_not_start(pool):
+    device, donor, other = pool
+    data = device.fill()
+    device.process.send_signal(signal.SIGSTOP)
+    donor.lose_memory()
+    [folder] = donor.directory.glob("disk/slabs-*")
+    folder.chmod(0o770)
+    refusal = spillway("agent", "--config", donor.config, check=False, timeout=20)
+    assert refusal.returncode == 1 and "may hold borrowers' pages" in refusal.stderr
+    folder.chmod(0o700)
+    donor.start()
+    assert_holds_alone(device, other, data)
+
+
+def test_slabs_are_found_in_the_folder_of_an_agent_that_listened_on_every_address(pool):
+    device, donor, other = pool
+    data = device.fill()
+    device.process.send_signal(signal.SIGSTOP)
+    donor.lose_memory()
+    [folder] = donor.directory.glob("disk/slabs-*")
+    folder.rename(folder.with_name("slabs-0.0.0.0:" + folder.name.rpartition(":")[2]))
+    donor.start()
+    assert_holds_alone(device, other, data)
+
+
+def test_an_agent_that_may_lend_less_than_the_last_reclaims_the_rest(pool):
+    device, donor, other = pool
+    data = device.fill()
+    donor.configure(lend="4M")
+    donor.start()
+    wait_until(lambda: len(donor.slab_files()) <= 2, "it lends no more than it may")
+    assert_holds_alone(device, other, data)
+
+
+def test_a_donor_whose_memory_folder_is_too_small_lends_less_and_lives(start_cluster, start_device):
+    borrower, donor, _ = start_cluster(hosts=3, slab="2M")
+    donor.lose_memory()
+    (donor.directory / "slab-memory").unlink()
+    (donor.directory / "small").mkdir()
+    (donor.directory / "slab-memory").symlink_to("small")
+    mount = f"mount -t tmpfs -o noswap,size=7M,mode=0700 none {donor.directory}/small"
+    if subprocess.run(["unshare", "--mount", "sh", "-c", mount]).returncode != 0:
+        pytest.skip("THIS IS UNTESTED: it needs Linux 6.4")
+    donor.start(["unshare", "--mount", "sh", "-c", mount + ' && exec "$@"', "sh"])
+    device = start_device(borrower, SIZE)
+    data = device.fill()
+    wait_until(lambda: not donor.serving or "cannot lend a slab" in donor.log.read_text(), "it is full")
+    assert donor.serving
+    assert_same(device.read(), data)

@@ -1,15 +1,14 @@
 """Real donors copy slabs to each other, and leave stripes, while the test plays their borrower."""
 
 import contextlib
-import os
-import random
-from concurrent.futures import ThreadPoolExecutor
+import select
+import socket
 
 import pytest
 
 from harness import KIB, MIB, PAGE, wait_until, wire
 from harness.checks import assert_same
-from harness.stripes import CHARTERED, DOUBTFUL, HOLDERS, SEALED, Stripes
+from harness.stripes import CHARTERED, DOUBTFUL, HOLDERS, Stripes
 
 pytestmark = pytest.mark.sanitized
 
@@ -60,54 +59,38 @@ def test_a_copy_that_a_kill_breaks_off_leaves_nothing(start_cluster, start_strip
     assert cluster[2].lent_bytes() == 0
 
 
-def test_all_holders_leave_under_writes_and_no_acknowledged_page_is_lost(start_cluster, start_stripes):
-    """They have no disks, and the borrower takes no part. Then every agent is killed."""
-    cluster = start_cluster(hosts=9, lend="32M", slab="1M", park_limit=0, lease_seconds=120)
+def test_no_caller_can_put_a_slab_in_its_holders_custody(start_cluster, start_stripes):
+    cluster = start_cluster(hosts=4, lend="16M", slab="1M")
     stripes = start_stripes(cluster, SLAB, HOLDERS)
-    free_rows = {stripe: list(range(0, SLAB, PAGE)) for stripe in range(1, 25)}
-    acknowledged = {stripe: {} for stripe in free_rows}
-
-    def write_one(stripe):
-        offset, page = free_rows[stripe].pop(), os.urandom(PAGE)
-        if stripes.write(stripe, offset, page):
-            acknowledged[stripe][offset] = page
-
-    for stripe in free_rows:
-        stripes.lease(stripe)
-        write_one(stripe)
-    assert all(acknowledged.values())
-    with ThreadPoolExecutor() as pool:
-        reclaims = [pool.submit(host.command, "reclaim", "1T", check=False) for host in cluster.hosts[:3]]
-        while not all(reclaim.done() for reclaim in reclaims) and all(free_rows.values()):
-            write_one(random.choice(list(free_rows)))
-    wait_until(lambda: sum(host.lent_bytes() for host in cluster.hosts[:3]) == 0, "all three have left")
-    assert sum(host.status()["slabs_left"] for host in cluster.hosts[:3]) == 3 * len(free_rows)
-    wait_until(lambda: all(len(holders) >= 2 for holders in stripes.find().values()), "the heirs are whole")
-
-    for host in cluster.hosts:
-        host.kill()
-    for host in cluster.hosts:
-        host.start()
-    found = stripes.find()
-    for stripe, pages in acknowledged.items():
-        assert len(found[stripe]) >= 2
-        for host, traits in found[stripe].items():
-            assert traits & SEALED
-            copy = stripes.read(host, stripe)
-            assert {offset: copy[offset:offset + PAGE] for offset in pages} == pages
+    assert stripes.line(0).lease(1, SLAB)
+    assert stripes.line(0).ask(wire.CHARTER, 1, stripes.charter(1)).outcome == wire.READ_ONLY
+    assert stripes.write(1, 0, bytes(PAGE), hosts=[0])
+    assert cluster[0].status()["unsaved_bytes"] == 0
+    stripes.order(3, 1, source=0)
+    assert stripes.await_order(3).outcome == wire.READ_ONLY
+    assert cluster[3].lent_bytes() == 0
 
 
-@pytest.mark.long
-def test_one_heir_takes_a_thousand_slabs_from_a_reclaim(start_cluster, start_stripes):
-    """It checks a signature for each, and gives way to other work meanwhile."""
-    cluster = start_cluster(hosts=4, lend="128M", slab="64K", park_limit=0, lease_seconds=300)
-    stripes, count, page = start_stripes(cluster, 64 * KIB, HOLDERS), 1250, os.urandom(PAGE)
-    for stripe in range(1, count + 1):
-        stripes.lease(stripe)
-        assert stripes.write(stripe, 0, page)
+def test_a_donor_calls_no_address_but_its_peers(start_cluster, start_stripes):
+    cluster = start_cluster(hosts=3, lend="16M", slab="1M")
+    stripes = start_stripes(cluster, SLAB)
+    with socket.create_server(("127.0.0.1", 0)) as stranger:
+        stripes.addresses[0] = stranger.getsockname()
+        stripes.order(2, 1, source=0)
+        assert stripes.await_order(2).outcome == wire.NO_SUCH_SLAB
+        assert select.select([stranger], [], [], 0)[0] == []
 
-    cluster[0].command("reclaim", "1T", check=False)
-    wait_until(lambda: cluster[3].status()["copies_made"] == count, "the heir has them all", seconds=60)
-    wait_until(lambda: cluster[0].lent_bytes() == 0, "the leaver has dropped them all")
-    assert {stripe: list(holders) for stripe, holders in stripes.find().items()} == {
-        stripe: [1, 2, 3] for stripe in range(1, count + 1)}
+
+def test_a_volume_repairs_among_donors_that_know_no_peers(start_cluster, start_device):
+    borrower, *donors = cluster = start_cluster(hosts=4, lend="64M", slab="1M")
+    for donor in donors:
+        donor.configure(peers=[])
+        donor.restart()
+    device = start_device(borrower, 24 * MIB)
+    data = device.fill()
+    cluster.fullest_donor().wipe()
+    wait_until(lambda: device.status()["pages_repaired"], "the repair has begun", seconds=30)
+    wait_until(lambda: device.status()["degraded_bytes"] == 0, "it is whole", seconds=30)
+    assert not any(host.status()["copies_made"] for host in cluster.serving())
+    cluster.fullest_donor().wipe()
+    assert_same(device.read(), data)

@@ -63,6 +63,16 @@ TEST(Fetch, ACopyIsWholeSavedAndTrustedAndPassesByTheBorrower) {
   EXPECT_TRUE(scene.has_copy());
 }
 
+TEST(Fetch, ALinkEndsWithTheSecretThatItWasMadeWith) {
+  Copying scene;
+  ASSERT_EQ(scene.fetch(), Outcome::kOk);
+  scene.world.run_for(1s);
+  const uint64_t connections = scene.stats(0).connections;
+  scene.cluster.donor(kHeir).set_secrets({"another"});
+  scene.world.run_for(10ms);
+  EXPECT_EQ(scene.stats(0).connections, connections - 1);
+}
+
 TEST(Fetch, InTheBorrowersCustodyAllThreeGoOnTakingWrites) {
   Copying scene;
   ASSERT_EQ(scene.owner.ask(kHeir, Kind::kLease, 1, bytes_of(LeaseTerms{kCopiedSlabSize})),

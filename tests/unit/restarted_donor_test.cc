@@ -145,6 +145,15 @@ TEST_P(RestartedDonor, SavesAtOnceWhatIsPastItsLimit) {
   EXPECT_LE(stats().unsaved_bytes, GetParam());
 }
 
+TEST_P(RestartedDonor, SavesOnceItsDiskHasRoomAgain) {
+  disk().limit = 0;
+  restart_with({});
+  disk().limit = UINT64_MAX;
+  wait(2s);
+  park_all();
+  EXPECT_TRUE(has_every_page());
+}
+
 TEST_P(RestartedDonor, CarriesOutAReclaimThatCameWhileItReadItsDisk) {
   volume_.machine().pause();
   disk().is_loading = true;

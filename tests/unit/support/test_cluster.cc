@@ -34,6 +34,7 @@ void TestCluster::start(size_t i) {
   options.offer = shape_.slabs_each * shape_.slab_size;
   options.save_size = shape_.slab_size / 4;
   options.parking_window = shape_.slab_size;
+  options.accepts_holders_custody = true;
   machines_[i].memory().outlasts_process = true;
   donors_[i] = *Donor::start(machines_[i].environment(), std::move(options));
 }
