@@ -1,10 +1,12 @@
 #include "policy/eviction/advising.h"
 
+#include <algorithm>
 #include <span>
 
 #include "container/advice.h"
 #include "os/pidfd.h"
 #include "policy/eviction/joining.h"
+#include "policy/frames.h"
 #include "policy/pagemap.h"
 
 namespace spillway::policy {
@@ -14,14 +16,37 @@ namespace {
 // moved to its end.
 constexpr unsigned kMostDirtyChunksAtOnce = 2;
 
+// A region was judged by its first page, but those of a file are charged to whoever made them, and
+// advice would page them out whatever that cgroup's settings.
+ChunkSet chunks_with_anothers_file(const Pagemap::Entries& entries, ChunkSet chunks) {
+  constexpr uint64_t kFilePage = Pagemap::kPresent | Pagemap::kFileOrShared;
+  const auto is_present = [](uint64_t entry) { return (entry & Pagemap::kPresent) != 0; };
+  const auto* const first = std::ranges::find_if(entries, is_present);
+  const Result<Frames>& frames = Frames::of_this_thread();
+  if (!frames || first == entries.end()) {
+    return chunks;
+  }
+  const ino_t judged = frames->cgroup_of(*first & Pagemap::kFrame);
+  const auto is_anothers = [&](uint64_t entry) {
+    return (entry & kFilePage) == kFilePage && frames->cgroup_of(entry & Pagemap::kFrame) != judged;
+  };
+  ChunkSet found = 0;
+  for (const unsigned chunk : SetBits(chunks)) {
+    const auto pages = std::span(entries).subspan(chunk * kChunkPages, kChunkPages);
+    found |= std::ranges::any_of(pages, is_anothers) ? bit(chunk) : 0;
+  }
+  return found;
+}
+
 std::vector<Written> page_out(const Fd& process, const Pagemap& pagemap, const Advice& advice,
                               bool is_huge) {
   const uintptr_t start = advice.first.start;
-  const Pagemap::Entries entries =
-      advice.needs_writing ? pagemap.region(start) : Pagemap::Entries{};
+  const Pagemap::Entries entries = pagemap.region(start);
+  const ChunkSet chunks =
+      is_huge ? kAllChunks : advice.chunks & ~chunks_with_anothers_file(entries, advice.chunks);
   const unsigned most = advice.needs_writing && !is_huge ? kMostDirtyChunksAtOnce : kRegionChunks;
   std::vector<Written> written;
-  for (const Range run : runs_of(is_huge ? kAllChunks : advice.chunks, start, most)) {
+  for (const Range run : runs_of(chunks, start, most)) {
     Written piece;
     for (const uint64_t entry :
          std::span(entries).subspan((run.start - start) / kPageSize, run.pages())) {
@@ -30,7 +55,7 @@ std::vector<Written> page_out(const Fd& process, const Pagemap& pagemap, const A
       }
     }
     advise(process, run, MADV_PAGEOUT);
-    if (piece.bytes != 0) {
+    if (advice.needs_writing && piece.bytes != 0) {
       written.push_back(piece);
     }
   }

@@ -10,6 +10,7 @@
 #include <future>
 
 #include "kit/system.h"
+#include "policy/eviction/advising.h"
 #include "policy/eviction/cgroup_regions.h"
 #include "policy/readahead/process_memory.h"
 #include "policy_checks.h"
@@ -133,6 +134,29 @@ void an_ancestors_protection_holds() {
   }
 }
 
+// Cgroup v1 keeps a cgroup from swap only by its swappiness, which advice passes over.
+void anothers_file_is_not_paged_out() {
+  const int file = SYS(memfd_create("anothers", 0));
+  join_child(in_child([&] {
+    move_to_cgroup("other");
+    SYS(fallocate(file, 0, 0, kRegionBytes));
+  }));
+  Pages region = map_regions(1, MAP_PRIVATE, file);
+  for (size_t page = 0; page < region.count(); ++page) {
+    page < kRegionPages / 2 ? region.write(page) : region.check(page);
+  }
+  SoftLimit limit("/sys/fs/cgroup/own");
+  const Pagemap pagemap(getpid());
+  const auto present = [&] {
+    return Pagemap::pages_with(pagemap.region(address_of(region)), Pagemap::kPresent);
+  };
+  while (present().front() != 0) {
+    carry_out({.kind = Advice::Kind::kPageOut, .first = {getpid(), address_of(region)}}, limit);
+  }
+  const unsigned left = count_pages(present(), kAllChunks << kRegionChunks / 2);
+  EXPECT(left == kRegionPages / 2, "only {} of the file's pages are left", left);
+}
+
 void hugetlb_pages_are_not_listed() {
   Pages region = map_regions(1, kAnonymousShared | MAP_HUGETLB);
   region.write_all();
@@ -157,6 +181,6 @@ int main(int count, char** words) {
   run_named({words, static_cast<size_t>(count)},
             {NAMED(a_mapped_file_is_not_fetched), NAMED(anonymous_memory_is_fetched),
              NAMED(shared_memory_is_fetched), NAMED(fetched_pages_keep_to_the_cpuset),
-             NAMED(an_ancestors_protection_holds), NAMED(hugetlb_pages_are_not_listed),
-             NAMED(a_shared_huge_page_is_listed_once)});
+             NAMED(an_ancestors_protection_holds), NAMED(anothers_file_is_not_paged_out),
+             NAMED(hugetlb_pages_are_not_listed), NAMED(a_shared_huge_page_is_listed_once)});
 }
