@@ -92,11 +92,12 @@ class Context {
   bool changed = false;
   bool donors_changed = false;
   bool disk_failed = false;
-  bool disk_is_suspect = false;     // It has failed a request since the Scrubber last tried it.
-  bool is_pool_full = false;        // No new stripe can be had, on donors or on local disk.
-  bool disk_is_loading = false;     // The slabs that an earlier process has left.
-  bool keeps_disk_slabs = false;    // The volume is being destroyed, and may be revived.
-  unsigned stalled_disk_slabs = 0;  // While there are any, the disk is given nothing new.
+  bool disk_is_suspect = false;       // It has failed a request since the Scrubber last tried it.
+  bool has_disputed_stripes = false;  // See Stripe::disputed.
+  bool is_pool_full = false;          // No new stripe can be had, on donors or on local disk.
+  bool disk_is_loading = false;       // The slabs that an earlier process has left.
+  bool keeps_disk_slabs = false;      // The volume is being destroyed, and may be revived.
+  unsigned stalled_disk_slabs = 0;    // While there are any, the disk is given nothing new.
   Hurry hurry;
   uint64_t pages_demanded = 0;  // Since the mover last looked.
   bool closed = false;          // The callers' buffers and completions may no longer be touched.

@@ -167,6 +167,7 @@ void Refill::order() {
       return refill->enter(outcome == Outcome::kNoRoom ? Stage::kRefused : Stage::kFailed);
     }
     refill->doubts_ = refill->has_witness() ? *doubts : Doubts::everything();
+    refill->disputed_ = refill->has_witness() ? *doubts : Doubts();
     refill->copied_at_ = refill->context_.now();
     refill->enter(refill->has_witness() ? Stage::kConfirming : Stage::kChecking);
   };
@@ -204,16 +205,22 @@ void Refill::check(Stripe& stripe) {
   if (!layout_.replace_member(stripe, seat_, heir_)) {
     return enter(Stage::kFailed);
   }
+  if (disputed_.any()) {  // The copy is right, so the witness may not be.
+    stripe.disputed = disputed_;
+    context_.has_disputed_stripes = true;
+  }
   (is_repair ? context_.totals.pages_repaired : context_.totals.pages_moved) += stripe.live_pages();
   enter(Stage::kDone);
 }
 
-// Returns whether all have been asked for.
+// Returns whether all have been asked for. That the heir kept the rest is only its own word, so one
+// request's worth of those, spread over the slab, is read back too.
 bool Refill::read_doubtful_rows(const Stripe& stripe) {
   const auto is_due = [&](uint32_t row) {
-    return stripe.record().is_live(row) && doubts_.touch(layout_.extent_of(row), heir_->size());
+    return stripe.record().is_live(row) &&
+           (row >= sampled_from_ || doubts_.touch(layout_.extent_of(row), heir_->size()));
   };
-  while (doubts_.any()) {
+  while (true) {
     while (next_row_ < stripe.rows() && !is_due(next_row_)) {
       ++next_row_;
     }
@@ -229,6 +236,7 @@ bool Refill::read_doubtful_rows(const Stripe& stripe) {
     for (; next_row_ < stripe.rows() && rows.size() < kRowsPerCheck; ++next_row_) {
       if (is_due(next_row_)) {
         rows.push_back(next_row_);
+        sampled_from_ = next_row_ + stripe.rows() / kRowsPerCheck;
         append_extent(extents, layout_.extent_of(next_row_));
       }
     }

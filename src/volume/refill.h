@@ -13,8 +13,9 @@ namespace spillway {
 // member, the source. No page changes its cell or its seal.
 //
 // The stripe takes no writes meanwhile. A third member, the witness, vouches for the copy, and the
-// volume checks the seal of each live page for which it has not. Only then does the stripe's record
-// name the heir. Until then the new slab is nobody's, so the next process would release it.
+// volume checks the seal of each live page for which it has not, and of a sample of the others.
+// Only then does the stripe's record name the heir. Until then the new slab is nobody's, so the
+// next process would release it.
 class Refill : public std::enable_shared_from_this<Refill> {
  public:
   enum class Stage : uint8_t {
@@ -86,7 +87,9 @@ class Refill : public std::enable_shared_from_this<Refill> {
   Instant waiting_since_;
   Instant copied_at_{};
   Doubts doubts_ = Doubts::everything();
-  uint32_t next_row_ = 0;  // To be checked.
+  Doubts disputed_;            // Those that the heir reported, though it was given a witness.
+  uint32_t next_row_ = 0;      // To be checked.
+  uint32_t sampled_from_ = 0;  // The next live row from here on is checked, doubtful or not.
 };
 
 }  // namespace spillway

@@ -44,6 +44,9 @@ void Scrubber::step() {
   if (std::exchange(context_.disk_is_suspect, false) && sample_local_disk()) {
     return;
   }
+  if (sample_disputed_rows()) {
+    return;
+  }
   if (now >= next_sample_at_) {
     const auto samples = static_cast<int64_t>(layout_.pages().size() / kRowsPerSample + 1);
     next_sample_at_ =
@@ -67,6 +70,32 @@ bool Scrubber::sample_local_disk() {
     }
   });
   return sample_.has_value();
+}
+
+// Only stripes of copies are disputed, so a cursor is a row.
+bool Scrubber::sample_disputed_rows() {
+  while (true) {
+    Stripe* const stripe = disputed_stripe_ ? layout_.find(*disputed_stripe_) : nullptr;
+    for (uint32_t& row = disputed_cursor_; stripe != nullptr && row < stripe->rows(); ++row) {
+      if (stripe->record().is_live(row) &&
+          disputed_.touch(layout_.extent_of(row), context_.options.slab_size)) {
+        sample_.emplace(context_, layout_, *stripe, row, kRowsPerSample);
+        return true;
+      }
+    }
+    disputed_stripe_.reset();
+    if (!context_.has_disputed_stripes) {
+      return false;
+    }
+    layout_.for_each_stripe([this](Stripe& next) {
+      if (!disputed_stripe_ && next.disputed.any()) {
+        disputed_stripe_ = next.key;
+        disputed_ = std::exchange(next.disputed, {});
+        disputed_cursor_ = 0;
+      }
+    });
+    context_.has_disputed_stripes = disputed_stripe_.has_value();
+  }
 }
 
 // The one at the cursor if it has pages left, or else the next, going round.

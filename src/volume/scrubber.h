@@ -8,7 +8,8 @@ namespace spillway {
 
 // Reads every copy of every page, slowly and over and over, so that damage is found and repaired
 // while the other copies are still there. It leaves alone the stripes that are not sound.
-// Once local disk has failed a request, it tries the other slabs there without delay.
+// Once local disk has failed a request, it tries the other slabs there without delay. So it does
+// with the rows in which a repair has found two members to differ.
 class Scrubber {
  public:
   Scrubber(Context& context, Layout& layout, Sealer& sealer, ErasureCode& code)
@@ -18,6 +19,7 @@ class Scrubber {
 
  private:
   bool sample_local_disk();
+  bool sample_disputed_rows();
   Stripe* find_stripe(Instant now);
   void act_on(const RowSample::Flaw& flaw);
 
@@ -28,6 +30,9 @@ class Scrubber {
 
   uint32_t stripe_index_ = 0;
   uint32_t cursor_ = 0;
+  std::optional<StripeKey> disputed_stripe_;
+  Doubts disputed_;  // In that stripe.
+  uint32_t disputed_cursor_ = 0;
   Instant next_sample_at_ = Instant::max();  // While the volume is empty.
   Instant next_pass_at_{};
   std::optional<RowSample> sample_;

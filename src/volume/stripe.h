@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/peer_messages.h"
 #include "volume/action.h"
 #include "volume/member.h"
 
@@ -153,6 +154,8 @@ class Stripe {
   unsigned refusals = 0;
   // For the StripeChecker.
   Instant check_after{};
+  // For the Scrubber: where two members were found to differ, while one of them was being copied.
+  Doubts disputed;
 
  private:
   size_t position_of(Cell cell) const { return size_t{cell.column} * rows_ + cell.row; }

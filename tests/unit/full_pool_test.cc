@@ -77,11 +77,8 @@ class CannotBeMended : public testing::TestWithParam<std::tuple<const char*, Obs
 INSTANTIATE_TEST_SUITE_P(FullPools, CannotBeMended,
                          testing::Combine(testing::Values("2", "3", "4+2"),
                                           testing::Values(Obstacle::kNoRightRow,
-                                                          Obstacle::kWritesFail)));
-// A copy that a witness has vouched for is not read back, as no page-out is.
-INSTANTIATE_TEST_SUITE_P(WithoutAWitness, CannotBeMended,
-                         testing::Combine(testing::Values("2", "4+2"),
-                                          testing::Values(Obstacle::kWritesAreLost)));
+                                                          Obstacle::kWritesFail,
+                                                          Obstacle::kWritesAreLost)));
 
 TEST_P(CannotBeMended, StaysCountedAsDegraded) {
   const auto [protection, obstacle] = GetParam();
