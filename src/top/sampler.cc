@@ -56,6 +56,12 @@ uint64_t unaccounted_at(const Sight& donor, const std::set<VolumeId>& listed) {
   return bytes;
 }
 
+// Hosts that are made from one image may have one name.
+bool may_be_one_host(const Sight& one, const Sight& other) {
+  return one.name == other.name &&
+         (!one.latest || !other.latest || one.latest->status.listen == other.latest->status.listen);
+}
+
 }  // namespace
 
 void Sampler::start_round(Scope scope) {
@@ -83,12 +89,15 @@ void Sampler::start_round(Scope scope) {
 std::vector<const Sight*> Sampler::sights() const {
   std::vector<const Sight*> all = {&own_};
   for (const auto& [address, sight] : others_) {
-    if (sight.name != own_.name) {
+    if (!may_be_one_host(sight, own_)) {
       all.push_back(&sight);
     }
   }
   for (const auto& [address, sight] : unlisted_) {
-    if (sight.latest && std::ranges::count(all, sight.name, &Sight::name) == 0) {
+    const auto is_it = [&unlisted = sight](const Sight* one) {
+      return may_be_one_host(*one, unlisted);
+    };
+    if (sight.latest && std::ranges::none_of(all, is_it)) {
       all.push_back(&sight);
     }
   }

@@ -101,3 +101,10 @@ def test_a_renamed_host_counts_once(start_cluster, start_device):
     cluster[0].restart()
     device.status()
     assert "3 of 3 hosts answer" in cluster[1].command("top", "--cluster").stdout
+
+
+def test_a_host_with_the_same_name_as_this_one_counts_too(start_cluster):
+    cluster = start_cluster(hosts=3)
+    cluster[1].configure(host="host0")
+    cluster[1].restart()
+    assert "3 of 3 hosts answer" in cluster[0].command("top", "--cluster").stdout
