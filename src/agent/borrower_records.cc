@@ -74,9 +74,10 @@ std::string own_address_for(const BorrowerRecord& record) {
 
 }  // namespace
 
-BorrowerRecords::BorrowerRecords(Path runtime, const Path& disk_directory, std::string host,
+BorrowerRecords::BorrowerRecords(const Path& socket, const Path& disk_directory, std::string host,
                                  bool never_cloned)
-    : runtime_(std::move(runtime)),
+    : socket_(std::filesystem::absolute(socket)),
+      runtime_(enrolments_beside(socket)),
       durable_(disk_directory / "enrolments"),
       deaths_(deaths_in(disk_directory)),
       never_cloned_(never_cloned),
@@ -94,16 +95,18 @@ Result<std::unique_ptr<BorrowerRecords>> BorrowerRecords::open(const Path& socke
                                                                bool never_cloned) {
   const Path runtime = enrolments_beside(socket);
   TRY(make_private_directory(runtime));
+  ::unlink((runtime / kNewSocketFile).c_str());
   TRY(LifeLock::create_file(runtime / kLifeLockFile, SystemRandom().draw<uint64_t>()));
   return std::unique_ptr<BorrowerRecords>(
-      new BorrowerRecords(runtime, disk_directory, std::move(host), never_cloned));
+      new BorrowerRecords(socket, disk_directory, std::move(host), never_cloned));
 }
 
 std::map<BorrowerRecords::Key, BorrowerRecord> BorrowerRecords::load() const {
   std::map<Key, BorrowerRecord> records;
   for (const Path& directory : {runtime_, durable_}) {
     for (const Path& path : files_in_private_directory(directory)) {
-      if (path.extension() == kDraftSuffix || path.filename() == kLifeLockFile) {
+      if (path.extension() == kDraftSuffix || path.filename() == kLifeLockFile ||
+          path.filename() == kNewSocketFile) {
         continue;
       }
       Result<BorrowerRecord> record = read_record(path);
@@ -194,7 +197,13 @@ LastingLocks::Identity BorrowerRecords::disk_lock_of(const Enrolment& enrolment)
 
 bool BorrowerRecords::is_foreign(const BorrowerRecord& record) const {
   if (!record.process.is_from_earlier_boot()) {
-    return !names_this_host(record) && !record.process.is_in_sight() && !record.host.empty();
+    const Enrolment& said = record.enrolment;
+    const LifeLock::State lock = said.life_lock.state_in(runtime_ / kLifeLockFile);
+    const bool lives_here =
+        lock == LifeLock::State::kHeld || (lock == LifeLock::State::kReleased &&
+                                           !said.marker.empty() && !is_marker_gone(said.marker));
+    return !lives_here && !names_this_host(record) && !record.process.is_in_sight() &&
+           !record.host.empty();
   }
   const std::string address = own_address_for(record);
   return !names_this_host(record) ||
@@ -207,8 +216,18 @@ bool BorrowerRecords::follow_hardware() {
   return std::exchange(hardware_, hardware) != hardware;
 }
 
+void BorrowerRecords::invite(const BorrowerRecord& record) {
+  const Path earlier = enrolments_beside(record.socket);
+  std::error_code absent;
+  if (!record.socket.empty() && names_this_host(record) && record.process.is_from_this_boot() &&
+      !std::filesystem::equivalent(earlier, runtime_, absent)) {
+    runtime_scribe_.change(earlier / kNewSocketFile, socket_.string() + '\n');
+  }
+}
+
 void BorrowerRecords::claim(BorrowerRecord& record) const {
   record.host = host_with(hardware_);
+  record.socket = socket_;
   if (std::string address = own_address_for(record); !address.empty()) {
     record.own_address = std::move(address);
   }

@@ -30,9 +30,13 @@ class BorrowerRecords {
 
   // This disk may be a copy of a living host's. So a record from another boot counts only if the
   // host's name, hardware and address are the same. The last is not known until the network is up.
+  // One of this boot also counts if its volume is seen to live here.
   bool is_foreign(const BorrowerRecord& record) const;
   // Cards come and go. If it says that one has, the records of the living must be saved again.
   bool follow_hardware();
+  // If its borrower knows this host's agent by an earlier `socket`, leaves the new one's path
+  // there.
+  void invite(const BorrowerRecord& record);
   // Gives it this host's name, hardware and address. While the network is down, the last stays.
   void claim(BorrowerRecord& record) const;
   // None while its volume seems to live. Only this kernel or the borrower itself can make a death
@@ -62,7 +66,8 @@ class BorrowerRecords {
     VolumeCredential credential;
   };
 
-  BorrowerRecords(Path runtime, const Path& disk_directory, std::string host, bool never_cloned);
+  BorrowerRecords(const Path& socket, const Path& disk_directory, std::string host,
+                  bool never_cloned);
 
   void load_deaths();
   std::string host_with(const std::string& hardware) const { return name_ + " on " + hardware; }
@@ -71,6 +76,7 @@ class BorrowerRecords {
   bool is_from_this_machine(const BorrowerRecord& record) const;
   LifeLock::State disk_lock_state(const BorrowerRecord& record) const;
 
+  const Path socket_;
   const Path runtime_;
   const Path durable_;
   const Path deaths_;

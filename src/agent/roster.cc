@@ -76,6 +76,7 @@ void Roster::review_records() {
     if (records_.is_foreign(record)) {
       return clock_.now() > started_ + kLongestWaitForNetwork;
     }
+    records_.invite(record);
     members_.push_back({.key = key, .record = record, .may_have_more_donors = true});
     absence_check_->set_soon();
     return true;

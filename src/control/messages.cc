@@ -243,6 +243,7 @@ void describe(Enrolment& enrolment, auto&& field) {
 void describe(BorrowerRecord& record, auto&& field) {
   field("host", record.host);
   field("own_address", record.own_address);
+  field("socket", record.socket);
   field("boot", record.process.boot);
   field("boot_is_the_kernels", record.process.boot_is_the_kernels);
   field("namespaces", record.process.namespaces);

@@ -192,6 +192,8 @@ inline Path enrolments_beside(const Path& socket) {
 }
 // There is one in the disk directory too, for LastingLocks.
 constexpr const char* kLifeLockFile = "life.lock";
+// Beside the first, once the agent has taken another socket: a line with that one's path.
+constexpr const char* kNewSocketFile = "new-socket";
 
 // From the agent; answered by VolumeStats. A borrower also sends those unasked when they must not
 // be missed; and before its Enrolment, to say what an earlier agent has already counted.
@@ -228,6 +230,7 @@ Result<Message> decode_message(std::string_view line);
 struct BorrowerRecord {
   std::string host;
   std::string own_address;  // From which its host calls the first donor that has a route.
+  Path socket;              // Of the agent that wrote it.
   ProcessIdentity process;
   LastingLocks::Identity disk_lock;  // Of the file in which the agent has seen it hold its lock.
   bool enrolled = false;

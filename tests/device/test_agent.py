@@ -141,6 +141,24 @@ def test_several_dns_names_list_ten_thousand_peers_and_the_agent_learns_the_near
                "the racks are known", seconds=90)
 
 
+def test_a_volume_follows_its_agent_to_other_sockets_and_back(cluster, start_device):
+    host = cluster[0]
+    device = start_device(host, 4 * MIB, protection="2")
+    data = device.fill()
+    records = host.directory / "disk" / "enrolments"
+    for name in "second.sock", "third.sock", "agent.sock":
+        wait_until(lambda: any(f'"{host.socket}"' in file.read_text() and json.loads(file.read_text())["donors"]
+                               for file in records.glob("*") if not file.suffix), "its record is on the disk")
+        host.socket = host.directory / name
+        host.configure(socket=str(host.socket))
+        host.start()
+        wait_until(lambda: [one["responsive"] for one in host.status()["borrowers"]] == [True], "it has rejoined")
+        host.command("reload")
+    assert_same(device.read(), data)
+    device.kill()
+    wait_until(lambda: cluster.lent_bytes() == 0, "its death is noticed")
+
+
 def test_the_secret_can_be_rotated_under_a_live_volume(cluster, start_device):
     device = start_device(cluster[0], 16 * MIB)
     data = device.fill()

@@ -6,11 +6,15 @@ import shutil
 import signal
 import socket
 import struct
+import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
 
 from harness import MIB, wait_until, wire
-from harness.checks import assert_same
+from harness.checks import assert_same, needs_root
+from harness.device import accepts
 from harness.reboot import PROMISED, await_record, cut_power, held_bytes
 
 SIZE = 8 * MIB
@@ -281,3 +285,36 @@ def test_it_frees_a_lost_host_that_was_nobodys_peer(cluster, start_device):
     cluster[1].command("forget", "host0", check=False)
     assert "did not answer" not in cluster[2].command("forget", "host0").stderr
     assert held_bytes(cluster) == 0
+
+
+@needs_root
+@pytest.mark.parametrize("fate", ["paused", "killed"])
+def test_it_spares_a_volume_that_an_agent_in_a_container_finds_under_a_new_name(cleanup, cluster, start_device, fate):
+    state = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))) / "state"
+
+    def start_in_container():
+        cluster[0].kill()
+        agent = cleanup.enter_context(subprocess.Popen(
+            ["unshare", "--pid", "--mount-proc", "--kill-child", cluster[0].program, "agent", "--config", config]))
+        cleanup.callback(agent.kill)
+        wait_until(lambda: cluster[0].command("status", check=False).returncode == 0, "it serves")
+        return agent
+
+    config = cluster[0].directory / "contained.toml"
+    settings = re.sub(r"(?m)^pid_file = .*\n", "", cluster[0].config.read_text())
+    config.write_text(settings)
+    first = start_in_container()
+    device = start_device(cluster[0], SIZE, state=state if fate == "killed" else None)
+    data = device.fill()
+    await_record(cluster[0])
+    device.process.send_signal(signal.SIGSTOP if fate == "paused" else signal.SIGKILL)
+    cleanup.callback(device.process.send_signal, signal.SIGCONT)
+    first.kill()
+    wait_until(lambda: not accepts(cluster[0].socket), "the agent has gone")
+    await_silence(cluster)
+    config.write_text(settings.replace('host = "host0"', 'host = "renamed"'))
+    start_in_container()
+    for donor in cluster[1:]:
+        assert "now called renamed" in donor.command("forget", "host0").stdout
+    device.process.send_signal(signal.SIGCONT)
+    assert_same((device if fate == "paused" else start_device(cluster[0], SIZE, state=state)).read(), data)
