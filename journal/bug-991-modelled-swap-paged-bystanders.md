@@ -1,6 +1,6 @@
 # Bug 991: a trial cluster paged programs that had not opted in
 
-Status: fixed under systemd. Found by: an independent check of [the new default](default-engine.md), which caused it.
+Status: fixed for a trial that is started from a login session under systemd. Found by: an independent check of [the new default](default-engine.md), which caused it.
 
 **How it showed.** After `cluster up` and one `run`, with no settings, a bystander at its limit had 40 MiB on the modelled donors. It got `SIGBUS` once those were killed.
 
@@ -13,8 +13,8 @@ The kernel has no other switch on v1, and nothing but systemd's mark tells such 
 Turning swap off after the last job would only shorten the exposure, and races the next job's admission.
 
 **On cgroup v2** that fix went with the adviser's fence, and has been made again. Under systemd a trial closes the host's four units as the package does, by drop-ins under `/run`, for as long as its swap is on.
-That costs a `daemon-reload` at each end. A job cannot swap beneath a closed slice, so `run` then makes its cgroup at the top, and stopping the caller's unit ends the job only by way of `run`.
-If a memory limit lies above the caller, `run` refuses instead, as does `attach` inside those units. Without systemd nothing is closed, on either version.
+That costs a `daemon-reload` at each end. A job cannot swap beneath a closed slice, so `run` leaves a login session, and is refused in a service, as is `attach` inside those units.
+A trial that is itself started from a service, or under a memory limit, [leaves that slice open](bug-2232-job-left-its-callers-unit.md). Without systemd nothing is closed, on either version.
 
 **Wherever bystanders are still paged,** `cluster down` no longer gives their pages up: see [bug 2004](bug-2004-forced-swap-off.md).
 

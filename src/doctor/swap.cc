@@ -16,6 +16,7 @@
 #include "swap/host_tuning.h"
 #include "swap/kernel_swap.h"
 #include "swap/oom_watchdog.h"
+#include "swap/server_control.h"
 #include "swap/switch.h"
 
 namespace spillway::doctor {
@@ -73,6 +74,10 @@ Finding check_transport(const swap::Settings& settings) {
         "on loop devices, pages are lost if the server, its standby and the agent die together",
         "install the module ublk_drv or nbd, leave swap_transport unset, and run `spillway swap "
         "off`");
+  }
+  if (const Status could = swap::check_a_successor_could_serve(); !could && ::geteuid() == 0) {
+    return failed(could.error().message,
+                  "allow io_uring again: all paging would wait for that if the server died");
   }
   return good(fmt::format("on {}, pages outlive the server and its standby",
                           block::name_of(device->transport)));

@@ -1,6 +1,8 @@
 #include "engine/attaching.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <sys/sysinfo.h>
 
 #include <csignal>
@@ -63,9 +65,20 @@ uint64_t settled_bytes_in_swap(const limits::Meter& meter, uint64_t tolerated) {
   return meter.usage().swapped;
 }
 
+// Or two containers could count on the same room under a limit that they share.
+Result<Fd> await_turn_to_bring_pages_home(const Path& agent) {
+  TRY_ASSIGN(Fd lock, open_file(Path(agent) += ".letting-go", O_RDONLY | O_CREAT, 0600));
+  if (TEMP_FAILURE_RETRY(::flock(lock.get(), LOCK_EX)) != 0) {
+    return errno_failure("wait for other containers to be let go");
+  }
+  return lock;
+}
+
 // A resident size must go first, so the agent lets go before the pages come back.
 Status let_go(const Cgroup& cgroup, const Path& agent, const AttachRequest& request) {
   TRY_ASSIGN(const limits::Meter meter, limits::Meter::open(cgroup));
+  TRY_ASSIGN(const Fd turn,
+             meter.charges().swap == 0 ? Fd() : await_turn_to_bring_pages_home(agent));
   TRY(limits::check_pages_fit_limits_around(cgroup.path()));
   TRY(ask_restarting_agent<Detached>(agent, DetachRequest{request.cgroup, request.cgroup_id}));
   Status home = swap_all_in(cgroup);

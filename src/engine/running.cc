@@ -9,9 +9,9 @@
 #include "container/supervision/job.h"
 #include "control/client.h"
 #include "engine/ending.h"
+#include "engine/session.h"
 #include "engine/supervision.h"
 #include "limits/holds.h"
-#include "limits/trial_fence.h"
 
 namespace spillway::engine {
 namespace {
@@ -98,9 +98,9 @@ Result<Fd> claim_and_ask_agent(const RunOptions& options, const Cgroup& cgroup) 
   return claim;
 }
 
-Result<AdmittedJob> admit_beneath(const Path& parent, const RunOptions& options) {
+Result<AdmittedJob> admit_here(const RunOptions& options) {
   TRY_ASSIGN(Cgroup cgroup,
-             Cgroup::create(parent, kCgroupPrefix + unique_name_of(::getpid()), options.memory));
+             Cgroup::create(kCgroupPrefix + unique_name_of(::getpid()), options.memory));
   cgroup.remove_abandoned_siblings(kCgroupPrefix);
   Result<Fd> claim = claim_and_ask_agent(options, cgroup);
   if (!claim) {
@@ -110,15 +110,15 @@ Result<AdmittedJob> admit_beneath(const Path& parent, const RunOptions& options)
   return AdmittedJob{std::move(cgroup), *std::move(claim)};
 }
 
-// A trial's first job turns swap on, which may close the place that it had chosen.
+// A trial's first job turns swap on, which may close the session that it is in.
 Result<AdmittedJob> admit(const RunOptions& options) {
-  TRY_ASSIGN(const Path own, Cgroup::path_of(::getpid()));
-  const Path parent = limits::parent_for_job(own);
-  Result<AdmittedJob> job = admit_beneath(parent, options);
-  if (!job && limits::parent_for_job(own) != parent) {
-    return admit_beneath(limits::parent_for_job(own), options);
+  TRY(leave_closed_session());
+  Result<AdmittedJob> job = admit_here(options);
+  if (job) {
+    return job;
   }
-  return job;
+  TRY_ASSIGN(const bool has_moved, leave_closed_session());
+  return has_moved ? admit_here(options) : std::move(job);
 }
 
 Result<int> run_in(const RunOptions& options, const Cgroup& cgroup) {

@@ -17,6 +17,10 @@ Path drop_in_of(const Path& unit) {
   return Path("/run/systemd/system") / (unit.string() + ".d") / "10-spillway-trial.conf";
 }
 
+bool is_in(const Path& cgroup, const Path& top) {
+  return (cgroup / "").native().starts_with((top / "").native());
+}
+
 Status reload_systemd() {
   return run_to_end({"/bin/systemctl", "daemon-reload"});
 }
@@ -24,7 +28,11 @@ Status reload_systemd() {
 }  // namespace
 
 Status close_host_units() {
+  TRY_ASSIGN(const Path own, Cgroup::path_of(::getpid()));
   for (const Path unit : kHostUnits) {
+    if (is_in(own, root_of_cgroups("memory") / unit) && !is_unlimited_session(own)) {
+      continue;
+    }
     TRY(make_directories(drop_in_of(unit).parent_path()));
     TRY(write_file(
         drop_in_of(unit),
@@ -43,17 +51,17 @@ void reopen_host_units() {
   }
 }
 
-Path parent_for_job(const Path& own) {
-  Path root = root_of_cgroups("memory");
-  for (Path above = own;
-       above.has_relative_path() && read_limit(above / kMemoryMax) == Cgroup::kUnlimited;
-       above = above.parent_path()) {
-    if (above.parent_path() == root && ::access(drop_in_of(above.filename()).c_str(), F_OK) == 0 &&
-        read_limit(above / kSwapMax) == 0) {
-      return root;
+bool is_unlimited_session(const Path& cgroup) {
+  const Path sessions = root_of_cgroups("memory") / "user.slice";
+  if (!is_in(cgroup, sessions)) {
+    return false;
+  }
+  for (Path above = cgroup; above != sessions.parent_path(); above = above.parent_path()) {
+    if (read_limit(above / kMemoryMax) != Cgroup::kUnlimited) {
+      return false;
     }
   }
-  return own;
+  return true;
 }
 
 }  // namespace spillway::limits

@@ -7,13 +7,14 @@
 // for as long as it is on. See journal/bug-991-modelled-swap-paged-bystanders.md.
 namespace spillway::limits {
 
-// Gives the host's services, sessions and machines MemorySwapMax=0, unless they have their own.
+// Gives the host's services, sessions and machines MemorySwapMax=0, unless they have their own. The
+// slice that the trial was started in stays open if its jobs may not leave it.
 Status close_host_units();
 // Does nothing unless they have been closed in that way.
 void reopen_host_units();
 
-// Where a caller in the cgroup `own` makes that of its job: inside it, unless it has been closed in
-// that way, and no limit on memory lies above it. Then it is at the top.
-Path parent_for_job(const Path& own);
+// Whether the cgroup is in user.slice, with no memory limit on it or above it. A job may leave such
+// a one.
+bool is_unlimited_session(const Path& cgroup);
 
 }  // namespace spillway::limits

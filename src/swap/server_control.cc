@@ -6,6 +6,8 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "block/command_ring.h"
+#include "block/device_record.h"
 #include "container/procfs.h"
 #include "os/pid_file.h"
 #include "swap/folder.h"
@@ -77,11 +79,23 @@ Status start_server(std::vector<Fd> kept) {
   return {};
 }
 
+Status check_a_successor_could_serve() {
+  TRY_ASSIGN(const block::DeviceRecord device, block::DeviceRecord::read(folder::device_of(0)));
+  if (device.transport != block::Transport::kUblk) {
+    return {};
+  }
+  const Result<block::CommandRing> ring = block::CommandRing::create(1);
+  return ring ? Status()
+              : ring.error().within(
+                    "no other server could take the swap over; check kernel.io_uring_disabled");
+}
+
 Status upgrade_server() {
   TRY(link_to_this_program());
   TRY_ASSIGN(const pid_t server, await_serving());
   std::error_code gone;
   if (!std::filesystem::equivalent("/proc/self/exe", fmt::format("/proc/{}/exe", server), gone)) {
+    TRY(check_a_successor_could_serve());
     ::kill(server, SIGHUP);
     TRY(await_serving(server));
   }

@@ -11,6 +11,10 @@ namespace spillway::swap {
 // for Inheritance.
 Status start_server(std::vector<Fd> kept);
 
+// Fails if the kernel would no longer give a new server what the present one was given. It does not
+// block.
+Status check_a_successor_could_serve();
+
 // Waits until the server serves, and has it hand over to this program if it runs another.
 Status upgrade_server();
 

@@ -18,8 +18,9 @@ def check(*scenes):
 def test_attach_lets_go_only_of_what_fits_and_leaves_no_page_behind():
     assert check("start_lone_host", "attach_heeds_the_limit_of_the_slice", "attach_heeds_an_inner_limit",
                  "attach_reads_small_files_in", "attach_lets_go_once_the_agent_is_back", "a_locked_file_takes_room",
-                 "a_small_area_is_no_room", "attach_may_ignore_a_hangup") == 0
+                 "a_small_area_is_no_room", "attach_may_ignore_a_hangup", "attaches_take_turns") == 0
 
 
 def test_the_agent_outlasts_mishaps():
-    assert check("start_host_amid_a_reload", "the_swap_follows_the_agents_socket") == 0
+    assert check("start_host_amid_a_reload", "the_server_stays_while_no_other_could_serve",
+                 "the_swap_follows_the_agents_socket") == 0

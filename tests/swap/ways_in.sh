@@ -45,6 +45,33 @@ attach_heeds_the_limit_of_the_slice() {
   ends_with 0
 }
 
+# Bug 2230. The pages of either fit the slice. The first is held up while it reads its own in.
+attaches_take_turns() {
+  say "two at once"
+  mkdir "$top/pair"
+  echo +memory >"$top/pair/cgroup.subtree_control"
+  for name in first second; do
+    start_checker $name hold anonymous 32 in_cgroup pair/$name 96
+    spillway attach --cgroup "$top/pair/$name" 2>/tmp/$name/log &
+    echo $! >/tmp/$name/attach
+    await "grep -q 'attached to' /tmp/$name/log"
+  done
+  await "echo 64M >$top/pair/memory.reclaim; [ \$(cat $top/pair/memory.current) -le $((8 * MIB)) ]"
+  echo 52M >"$top/pair/memory.max"
+  signal_server STOP
+  for name in first second; do
+    kill "$(cat /tmp/$name/attach)"
+    # One lock is its claim on the cgroup.
+    await "[ \$(grep -c 'FLOCK.*WRITE $(cat /tmp/$name/attach) ' /proc/locks) = 2 ]"
+  done
+  signal_server CONT
+  await "grep -q 'letting go' /tmp/first/log && grep -q 'let go\|letting go' /tmp/second/log"
+  grep "cannot let go" /tmp/second/log || fail "both have let go"
+  echo max >"$top/pair/memory.max"
+  finish_checker first 0
+  finish_checker second 0
+}
+
 # Bug 2122.
 attach_heeds_an_inner_limit() {
   say "an inner limit"
@@ -173,6 +200,17 @@ the_swap_follows_the_agents_socket() {
   spillway run --memory 64M -- true 2>&1 | grep "made for the socket.*second.sock" || fail "it was not refused"
   perform check
   ends_with 0
+}
+
+# Bug 2129.
+the_server_stays_while_no_other_could_serve() {
+  say "without io_uring"
+  echo 2 >/proc/sys/kernel/io_uring_disabled
+  signal_server HUP
+  await "grep -q 'stays as it is\|handing the swap over' /var/tmp/host/agent.log"
+  grep "stays as it is" /var/tmp/host/agent.log || fail "it has left"
+  spillway doctor | grep "FAIL.*io_uring" || fail "the doctor says nothing of it"
+  echo 0 >/proc/sys/kernel/io_uring_disabled
 }
 
 # Bug 2029. The lock keeps the agent from turning swap on.

@@ -103,8 +103,9 @@ Result<Cgroup> Cgroup::open(const Path& path) {
   return cgroup;
 }
 
-Result<Cgroup> Cgroup::create(const Path& parent, std::string_view name, uint64_t limit) {
-  TRY_ASSIGN(const Delegation delegation, Delegation::begin(parent));
+Result<Cgroup> Cgroup::create(std::string_view name, uint64_t limit) {
+  TRY_ASSIGN(const Path own, path_of(::getpid()));
+  TRY_ASSIGN(const Delegation delegation, Delegation::begin(own));
   const Path path = delegation.parent() / name;
   ::rmdir(path.c_str());  // In case a `run` with our pid was killed.
   if (::mkdir(path.c_str(), 0755) < 0) {

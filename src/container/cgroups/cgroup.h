@@ -49,8 +49,8 @@ class Cgroup {
   static constexpr uint64_t kUnlimited = uint64_t{1} << 56;
 
   static Result<Cgroup> open(const Path& path);
-  // Makes one with a hard limit and no swap. The parent may have processes, such as the caller.
-  static Result<Cgroup> create(const Path& parent, std::string_view name, uint64_t limit);
+  // Makes one inside the caller's own, with a hard limit and no swap.
+  static Result<Cgroup> create(std::string_view name, uint64_t limit);
 
   // The directory of a process's memory cgroup.
   static Result<Path> path_of(pid_t process);
