@@ -68,7 +68,7 @@ Status check_application(const Applicant& applicant, const NodeSettings& setting
                    settings.protection.to_string(), wishes.protection->to_string());
   }
   if (wishes.enabled && !has_swap) {
-    return failure("this node's swap is off; `spillway doctor` there says why");
+    return failure("this node's swap is off; if it stays so, `spillway doctor` there says why");
   }
   return {};
 }

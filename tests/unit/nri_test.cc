@@ -131,8 +131,11 @@ class NriPlugin : public testing::Test {
   wire::Pod pod_;
   wire::Container container_;
   std::vector<StartedContainer> started_;
+  bool has_swap_ = true;
+  int requests_for_swap_ = 0;
   Plugin plugin_{{.settings = [] { return kUsualNode; },
-                  .has_swap = [] { return true; },
+                  .has_swap = [this] { return has_swap_; },
+                  .ask_for_swap = [this] { ++requests_for_swap_; },
                   .on_start = [this](const StartedContainer& one) { started_.push_back(one); },
                   .shown_limits = folder_}};
 };
@@ -150,6 +153,18 @@ TEST_F(NriPlugin, ShowsATotalAndLeavesTheLimitAlone) {
   container_.set_pid(1);
   call<wire::Updates>("StartContainer", event());
   EXPECT_TRUE(std::filesystem::is_empty(folder_));
+}
+
+// Bug 2121.
+TEST_F(NriPlugin, AsksForSwapOnlyForAContainerThatLacksNothingElse) {
+  has_swap_ = false;
+  EXPECT_FALSE(plugin_.handle("CreateContainer", event().SerializeAsString()));
+  EXPECT_EQ(requests_for_swap_, 1);
+  (*pod_.mutable_annotations())["spillway.total"] = "nonsense";
+  EXPECT_FALSE(plugin_.handle("CreateContainer", event().SerializeAsString()));
+  pod_.clear_annotations();
+  EXPECT_TRUE(plugin_.handle("CreateContainer", event().SerializeAsString()));
+  EXPECT_EQ(requests_for_swap_, 1);
 }
 
 TEST_F(NriPlugin, KeepsTheAllowanceThroughAResize) {
@@ -171,6 +186,17 @@ TEST_F(NriPlugin, CatchesUpOnceTheWholeInventoryHasCome) {
   const auto last = call<wire::Updates>("Synchronize", second);
   EXPECT_EQ(allowance_in(last), "2147483648");
   EXPECT_TRUE(!last.more() && plugin_.is_synchronized());
+}
+
+// Bug 2125.
+TEST_F(NriPlugin, GivesNoLateAllowanceThatItWouldHaveRefused) {
+  (*pod_.mutable_annotations())["spillway.protection"] = "3";
+  wire::Inventory inventory;
+  *inventory.add_pods() = pod_;
+  *inventory.add_containers() = container_;
+  EXPECT_TRUE(call<wire::Updates>("Synchronize", inventory).updates().empty());
+  EXPECT_TRUE(call<wire::Updates>("UpdateContainer", event()).updates().empty());
+  EXPECT_TRUE(started_.empty());
 }
 
 TEST_F(NriPlugin, NamesOnlyContainersThatMaySwap) {
