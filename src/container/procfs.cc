@@ -61,6 +61,7 @@ std::optional<TaskStat> thread_stat(pid_t thread) {
   return TaskStat{.state = fields[0][0],
                   .parent = static_cast<pid_t>(field(4)),
                   .virtual_bytes = field(kLast),
+                  .faults = field(10) + field(12),
                   .is_reclaiming = (field(9) & kMemallocFlag) != 0};
 }
 

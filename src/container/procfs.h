@@ -19,6 +19,7 @@ struct TaskStat {
   char state = '?';
   pid_t parent = 0;
   uint64_t virtual_bytes = 0;
+  uint64_t faults = 0;
   bool is_reclaiming = false;  // In the kernel, from any cgroup and through whatever call.
 };
 

@@ -84,8 +84,6 @@ Usage Meter::usage() const {
           .writeback = parts.writeback,
           .sockets = parts.sockets,
           .unmapped_shared = static_cast<int64_t>(parts.shared - parts.mapped_cache),
-          .unfaulted_shared =
-              static_cast<int64_t>(parts.shared - parts.faults * kPageSize - parts.swapped_in),
           .droppable = given_back + caches,
           .in_transit = unmapped,
           .paged_in = parts.swapped_in,

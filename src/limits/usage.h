@@ -32,8 +32,6 @@ struct Usage {
   uint64_t sockets = 0;  // Cgroup v2 only. A part of `unevictable`.
   // Its resident memfds and tmpfs files, less all that is mapped, of those or of other files.
   int64_t unmapped_shared = 0;
-  // The same files, less a page for every fault and page-in so far. Only its changes mean anything.
-  int64_t unfaulted_shared = 0;
   // Two resident parts of `needed`. The kernel drops the first when it wants room: what was given
   // back by MADV_FREE, and caches of names and inodes. Cgroup v1 cannot tell those from the
   // kernel's other memory, so there it has all of that.

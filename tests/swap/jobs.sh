@@ -163,6 +163,14 @@ holds_the_limit_while_it_fills_a_memfd_by_windows() {
   ends_with 0
 }
 
+# Bug 2231. The shell's children take faults much faster than the call allocates once it meets the limit.
+makes_a_large_fallocate_beside_faults() {
+  # shellcheck disable=SC2016
+  spillway run --memory 128M --total 600M -- sh -c '
+    for n in 1 2 3 4 5 6 7 8; do (while :; do dd if=/dev/zero of=/dev/null bs=1M count=1 2>/dev/null; done) & busy="$busy $!"; done
+    sleep 1; fallocate -l 200M /dev/shm/heap; status=$?; kill $busy; rm /dev/shm/heap; exit $status' || fail "the call has failed"
+}
+
 # Bug 2200. The kernel removes no folder that something is mounted on.
 keeps_its_status_though_its_cgroup_stays() {
   start_run --memory 16M

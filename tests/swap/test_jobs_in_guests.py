@@ -26,6 +26,13 @@ def test_the_agent_keeps_resident_sizes_and_clears_up():
     assert run_checks("jobs.sh", checks, "6.12-generic", ["ublk"], cluster=SWAP, processors=2) == 0
 
 
+# The agent wins the race with such a call only mostly (bug 370).
+@pytest.mark.long
+def test_large_fallocates_succeed_while_the_job_takes_faults():
+    checks = "for _ in $(seq 10); do makes_a_large_fallocate_beside_faults; done"
+    assert run_checks("jobs.sh", checks, "6.12-generic", ["ublk"], cluster=SWAP, processors=2) == 0
+
+
 def test_a_job_starts_though_swap_is_slow_to_be_turned_on():
     assert run_checks("jobs.sh", "waits_for_swap_to_be_turned_on", "6.12", ["ublk"], cluster=SWAP, processors=2,
                       programs=["/usr/bin/flock"]) == 0
