@@ -8,6 +8,8 @@ Status: fixed. Found by: an independent check of the operator's tools.
 
 **Fix.** Such a record counts if that lock is held, or if the lock is this agent's and the volume's marker exists. This only ever lists a volume, and proves no death.
 
+The same guess was made where the agent's records were gone: `--dead-only` took "not listed" for dead. It now spares any volume whose byte of `life.lock` on the disk is held.
+
 **Cost.** None.
 
-**Test.** `test_it_spares_a_volume_that_an_agent_in_a_container_finds_under_a_new_name` in `tests/operations/test_forget.py`.
+**Test.** `test_it_spares_a_volume_that_an_agent_in_a_container_finds_under_a_new_name` and `test_it_spares_a_paused_volume_whose_records_are_gone` in `tests/operations/test_forget.py`.

@@ -43,6 +43,10 @@ class BorrowerRecords {
   // known. A reboot can at best be attested, since the machine may be an exact copy of one that is
   // suspended. Where it is `never_cloned`, that is proof.
   std::optional<Death> death_of(const BorrowerRecord& record) const;
+  // Whether a process on this host has that volume, even one of which no record is left.
+  bool is_in_use(VolumeId volume) const {
+    return disk_locks_.is_held(static_cast<uint64_t>(volume));
+  }
   // For its record. None unless the borrower is seen to hold its lock on the disk right now.
   LastingLocks::Identity disk_lock_of(const Enrolment& enrolment) const;
 

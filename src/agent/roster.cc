@@ -290,9 +290,11 @@ void Roster::send_to(const Path& state_folder, const Message& message) {
 }
 
 bool Roster::lists(VolumeId volume) const {
-  return std::ranges::any_of(members_, [volume](const Member& member) {
-    return member.record.enrolled && volume_id_for(member.record.enrolment.credential) == volume;
-  });
+  return records_.is_in_use(volume) ||
+         std::ranges::any_of(members_, [volume](const Member& member) {
+           return member.record.enrolled &&
+                  volume_id_for(member.record.enrolment.credential) == volume;
+         });
 }
 
 WhoseAnswer Roster::answer_whose(VolumeId volume) const {

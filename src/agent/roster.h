@@ -34,6 +34,7 @@ class Roster {
   // To the borrower whose volume's state is in this folder, if it is connected.
   void send_to(const Path& state_folder, const Message& message);
 
+  // Or that it sees to be in use on this host, though it has not been told of it.
   bool lists(VolumeId volume) const;
   // For a donor that holds slabs of the volume, and does not hear it.
   WhoseAnswer answer_whose(VolumeId volume) const;

@@ -240,6 +240,17 @@ def test_on_a_donor_it_spares_what_the_hosts_agent_lists_and_needs_that_agent(cl
     paused_device()
 
 
+def test_it_spares_a_paused_volume_whose_records_are_gone(cluster, paused_device):
+    await_record(cluster[0])
+    cluster[0].kill()
+    for records in "agent.sock.enrolments", "disk/enrolments":
+        shutil.rmtree(cluster[0].directory / records)
+    cluster[0].restart()
+    for host in cluster.hosts:
+        assert "No donor" in host.command("forget", "--dead-only", "host0").stdout
+    paused_device()
+
+
 def test_it_spares_the_volumes_of_a_host_that_has_been_renamed(cluster, paused_device):
     cluster[0].configure(host="renamed")
     cluster[0].restart()
