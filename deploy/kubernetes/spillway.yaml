@@ -20,6 +20,8 @@ data:
     # So that lending never makes the kubelet evict a pod. Also keep `headroom`, by default 5% of
     # the node's memory, well above the kubelet's eviction thresholds.
     keep_active_cache = true
+    # To have pods' names in the metrics, which any pod may be able to read:
+    #metrics_show_pods = true
     # To page a whole QoS class, without annotations:
     #attach_under = "kubernetes:burstable"
 ---

@@ -197,12 +197,13 @@ Status Agent::start_serving() {
 Status Agent::serve_metrics(const Address& address) {
   using Reply = MetricsServer::Reply;
   const auto metrics = [this](const Reply& reply) {
-    report([reply](const HostStatus& status) { reply(format_metrics(status)); });
+    report([this, reply](HostStatus shown) {
+      reply(format_metrics(for_strangers(std::move(shown), config_.metrics_show_pods)));
+    });
   };
   const auto status = [this](const Reply& reply) {
-    report([reply](HostStatus shown) {
-      shown.tenants.clear();  // Strangers learn no more here than from the metrics.
-      reply(encode_message(shown));
+    report([this, reply](HostStatus shown) {
+      reply(encode_message(for_strangers(std::move(shown), config_.metrics_show_pods)));
     });
   };
   const auto targets = [this](const Reply& reply) {
@@ -386,6 +387,7 @@ void Agent::report(std::function<void(const HostStatus&)> done) {
           .protocol = kProtocolVersion,
           .secrets = fingerprints_of(config_.terms.secrets),
           .slab_bytes = config_.donor.slab_size,
+          .disk_floor_percent = config_.disk_floor_percent,
           .peers = roster_->terms().candidates.size(),
           .peers_stale = membership_->is_stale(),
           .starting = is_starting(),

@@ -105,6 +105,7 @@ void read_identity(SettingsReader& in, AgentConfig& config) {
   in.text("zone", config.donor.site.zone);
   read_parsed<Address>(in, "listen", config.donor.listen);
   read_parsed<Address>(in, "metrics", config.metrics);
+  in.flag("metrics_show_pods", config.metrics_show_pods);
   in.path("socket", config.socket);
   in.path("pid_file", config.pid_file);
   in.parsed("operator_key", [&](std::string_view hex) -> Status {

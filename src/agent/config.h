@@ -23,6 +23,7 @@ struct AgentConfig {
   uint64_t park_limit = 1024 * kGiB;
   uint32_t disk_floor_percent = 20;  // A kubelet evicts pods at 10, and for its images at 15.
   bool never_cloned = false;         // See BorrowerRecords::death_of().
+  bool metrics_show_pods = false;
   Terms terms;                       // But for the candidates, which membership supplies.
   bool names_engine = false;         // Otherwise the host may be meant only to lend.
   bool kubelet_allows_swap = false;  // Believed only while no kubelet can be examined.

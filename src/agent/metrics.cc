@@ -180,6 +180,17 @@ void add_volumes(Exposition& out, const std::vector<BorrowerStatus>& borrowers) 
 
 }  // namespace
 
+HostStatus for_strangers(HostStatus status, bool shows_pods) {
+  status.tenants.clear();
+  for (ContainerStatus& container : status.containers) {
+    if (!shows_pods && !container.pod.empty()) {
+      container.pod = {};
+      container.name = Path(container.cgroup).filename();
+    }
+  }
+  return status;
+}
+
 std::string format_metrics(const HostStatus& status) {
   Exposition out;
   add_host(out, status);

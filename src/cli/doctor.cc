@@ -97,7 +97,8 @@ void examine_agent(const DoctorOptions& options, Report& report) {
     terms->protection =
         swap::folder::read_settings().value_or({}).protection().value_or(terms->protection);
   }
-  report.add("disk", doctor::check_disk(terms->system.disk_directory, status->donor.offer_bytes));
+  report.add("disk", doctor::check_disk(terms->system.disk_directory, status->donor.offer_bytes,
+                                        status->disk_floor_percent));
   report.add("peers", doctor::check_peers(*terms));
 }
 

@@ -170,6 +170,7 @@ void describe(HostStatus& status, auto&& field) {
   field("protocol", status.protocol);
   field("secrets", status.secrets);
   field("slab_bytes", status.slab_bytes);
+  field("disk_floor_percent", status.disk_floor_percent);
   field("peers", status.peers);
   field("peers_stale", status.peers_stale);
   field("starting", status.starting);

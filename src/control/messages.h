@@ -124,6 +124,7 @@ struct HostStatus {
   uint64_t protocol = 0;
   std::vector<std::string> secrets;  // Their fingerprints, the presented one first.
   uint64_t slab_bytes = 0;
+  uint64_t disk_floor_percent = 0;
   uint64_t peers = 0;
   bool peers_stale = false;  // Serf or DNS does not answer.
   bool starting = false;     // It turns swap on at its start, and has yet to.

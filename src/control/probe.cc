@@ -27,7 +27,7 @@ class Prober final : private Call::Caller {
  private:
   void ping() {
     sent_at_ = clock_.now();
-    call_.channel().send({.kind = Kind::kPing});
+    call_.channel().send({.kind = Kind::kPing, .flags = kFlagCountsDisk});
   }
 
   Status on_welcome(Site donor, std::span<const SlabReport> /*slabs*/) override {

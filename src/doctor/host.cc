@@ -48,7 +48,7 @@ Findings check_cgroups() {
   return {good(fmt::format("version {}, with the memory controller", controllers ? 2 : 1))};
 }
 
-Findings check_disk(const Path& directory, uint64_t lendable_bytes) {
+Findings check_disk(const Path& directory, uint64_t lendable_bytes, uint64_t floor_percent) {
   constexpr const char* kUseAnother = "set disk_directory to a place on a local disk, best an SSD";
   std::string name = nearest_existing(directory) / "doctor-XXXXXX";
   const Fd file(::mkostemp(name.data(), O_CLOEXEC));
@@ -67,8 +67,10 @@ Findings check_disk(const Path& directory, uint64_t lendable_bytes) {
                                 directory.string()),
                     kUseAnother)};
   }
-  const uint64_t free = disk.f_bavail * disk.f_frsize;
-  const std::string room = fmt::format("{} has {} free", directory.string(), format_size(free));
+  const uint64_t floor = lendable_bytes != 0 ? disk.f_blocks * floor_percent / 100 : 0;
+  const uint64_t free = minus_or_zero(disk.f_bavail, floor) * disk.f_frsize;
+  const std::string room = fmt::format("{} has {} free{}", directory.string(), format_size(free),
+                                       floor != 0 ? " above `disk_floor_percent`" : "");
   if (free < lendable_bytes) {
     return {warning(
         fmt::format("{}, too little to park the {} on offer", room, format_size(lendable_bytes)),

@@ -9,6 +9,6 @@ namespace spillway::doctor {
 Findings check_huge_pages();
 Findings check_cgroups();
 // `lendable_bytes` is what the agent might have to park there.
-Findings check_disk(const Path& directory, uint64_t lendable_bytes);
+Findings check_disk(const Path& directory, uint64_t lendable_bytes, uint64_t floor_percent);
 
 }  // namespace spillway::doctor

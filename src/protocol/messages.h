@@ -111,6 +111,10 @@ constexpr uint16_t kFlagUntagged = 2048;
 constexpr uint16_t kFlagWantsAgents = 4096;
 constexpr uint16_t kFlagListsAgents = 8192;
 
+// On a ping: let the room be no more than the donor's disk could park. A volume has no need of it,
+// since it asks for a lease, and a donor that has to refuse one says why in its log.
+constexpr uint16_t kFlagCountsDisk = 32768;
+
 constexpr size_t kMaxExtents = 64;
 constexpr size_t kMaxPayloadSize = kMaxExtents * kPageSize;
 constexpr size_t kMaxSlabsPerTenant = 65536;

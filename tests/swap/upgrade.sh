@@ -17,7 +17,8 @@ is_limited_to() { [ "$(cat "$top/$1/memory.max")" = $(($2 * MIB)) ]; }
 
 mkdir "$top/jobs" "$top/pod"
 echo +memory | tee "$top/jobs/cgroup.subtree_control" >"$top/pod/cgroup.subtree_control"
-start_lone_host "attach_under = \"$top/jobs\""
+start_lone_host "attach_under = \"$top/jobs\"
+metrics = \"127.0.0.1:7461\""
 signal_agent TERM
 await "! spillway status >/dev/null"
 
@@ -43,6 +44,15 @@ grep -q -x "MemorySwapMax=$allowance" $drop_in || fail "a reload would leave a u
 grep -q -x $allowance "$top/jobs/found/memory.swap.max" || fail "a unit's swap has no end"
 is_limited_to sized 200 || fail "the limit above a resident size has changed"
 [ "$(cat "$top/sized/memory.high")" -le $((72 * MIB)) ] || fail "the resident size has gone"
+for page in metrics status; do
+  await "wget -q -O /tmp/page http://127.0.0.1:7461/$page && grep -q 'name[=\":]*container\"' /tmp/page"
+  ! grep a/b/ /tmp/page || fail "strangers can read the pod's name in /$page"
+done
+signal_agent TERM
+await "! spillway status >/dev/null"
+echo "metrics_show_pods = true" >>/var/tmp/host/agent.toml
+start_agent
+await "wget -q -O - http://127.0.0.1:7461/metrics | grep -q 'namespace=\"a\",pod=\"b\",container=\"container\"'"
 say "they get room, and check their pages"
 echo max >"$top/pod/memory.max"
 for name in $CONTAINERS; do

@@ -180,9 +180,9 @@ def the_guides_pod_outgrows_its_resident_size():
     assert sh(f"kubectl exec {pod.name} -- /bin/busybox id -u") == "1000\n"
     lasting[puppet] = puppet.sizes()
 
-    names = f'namespace="default",pod="{pod.name}",container="{given["name"]}"'
     metrics = urllib.request.urlopen(f"http://{NODE_IP}:7461/metrics").read().decode()
-    assert re.search(rf"^spillway_container_swapped_bytes{{.*,{names}}} [1-9]", metrics, re.MULTILINE)
+    assert re.search(r"^spillway_container_swapped_bytes{.*} [1-9]", metrics, re.MULTILINE)
+    assert 'pod="' not in metrics and puppet.name not in metrics, "strangers can read the pod's name"
     for command in ("spillway status", "spillway top", "kubectl -n spillway logs daemonset/spillway"):
         print(output := sh(command))
         assert puppet.name in output, f"`{command}` does not name the container"
