@@ -31,7 +31,10 @@ bool all_areas_are_on() {
 
 bool SwapHost::is_ours() const {
   const Result<swap::Settings> present = swap::folder::read_settings();
-  return present && present->agent_socket == settings_.agent_socket;
+  if (!present && swap::folder::is_created()) {
+    return was_ours_;  // As when this process is short of descriptors.
+  }
+  return was_ours_ = present && present->agent_socket == settings_.agent_socket;
 }
 
 SwapHost::SwapHost(EventLoop& loop, swap::Settings settings, const SwapFitness& fitness)

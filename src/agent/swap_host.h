@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <vector>
 
@@ -67,6 +68,7 @@ class SwapHost {
   const swap::Settings settings_;
   const SwapFitness& fitness_;
   const std::string program_;
+  mutable std::atomic<bool> was_ours_ = false;  // When the swap's settings could last be read.
   swap::DescriptorKeeper keeper_;
   std::function<bool()> is_needed_ = [] { return false; };
   Command turning_on_;

@@ -6,7 +6,7 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
-#include <map>
+#include <set>
 
 #include "base/size.h"
 #include "base/text.h"
@@ -23,42 +23,56 @@ std::string without_octal_escapes(std::string text) {
   return text;
 }
 
-// Where each is mounted, by its device, as in "0:25".
-Result<std::multimap<std::string, Path>> tmpfs_devices(pid_t thread) {
-  TRY_ASSIGN(const std::string mounts, read_file(proc_path(thread, "mountinfo")));
-  std::multimap<std::string, Path> devices;
-  for (const std::string_view line : split(mounts, '\n')) {
-    if (line.find(" - tmpfs ") != std::string_view::npos) {
-      const std::vector<std::string_view> words = split(line, ' ');
-      devices.emplace(words.at(2), without_octal_escapes(std::string(words.at(4))));
-    }
+struct Mount {
+  std::string device;  // As in "0:25".
+  Path place;
+  bool is_tmpfs = false;
+};
+
+Result<std::vector<Mount>> mounts_seen_by(pid_t thread) {
+  TRY_ASSIGN(const std::string table, read_file(proc_path(thread, "mountinfo")));
+  std::vector<Mount> mounts;
+  for (const std::string_view line : split(table, '\n')) {
+    const std::vector<std::string_view> words = split(line, ' ');
+    mounts.push_back({.device = std::string(words.at(2)),
+                      .place = without_octal_escapes(std::string(words.at(4))),
+                      .is_tmpfs = line.find(" - tmpfs ") != std::string_view::npos});
   }
-  return devices;
+  return mounts;
 }
 
 }  // namespace
 
-Result<std::vector<Path>> open_tmpfs_files(pid_t thread) {
-  TRY_ASSIGN(const auto devices, tmpfs_devices(thread));
+// A memfd is on no mount that is listed, and nor is a file that was opened before a chroot.
+Result<std::vector<Path>> possible_open_tmpfs_files(pid_t thread) {
+  std::set<std::string> others;
+  for (const pid_t viewer : {thread, ::getpid()}) {
+    TRY_ASSIGN(const std::vector<Mount> mounts, mounts_seen_by(viewer));
+    for (const Mount& mount : mounts) {
+      if (!mount.is_tmpfs) {
+        others.insert(mount.device);
+      }
+    }
+  }
   TRY_ASSIGN(std::vector<Path> descriptors, list_folder(proc_path(thread, "fd")));
   std::erase_if(descriptors, [&](const Path& descriptor) {
     struct statx file {};
-    std::error_code closed;
-    return ::statx(AT_FDCWD, descriptor.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &file) != 0 ||
-           !S_ISREG(file.stx_mode) ||
-           !(devices.contains(fmt::format("{}:{}", file.stx_dev_major, file.stx_dev_minor)) ||
-             std::filesystem::read_symlink(descriptor, closed).native().starts_with("/memfd:"));
+    return ::statx(AT_FDCWD, descriptor.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &file) == 0 &&
+           (!S_ISREG(file.stx_mode) ||
+            others.contains(fmt::format("{}:{}", file.stx_dev_major, file.stx_dev_minor)));
   });
   return descriptors;
 }
 
 Result<std::vector<Path>> tmpfs_mounts(pid_t thread) {
-  TRY_ASSIGN(const auto devices, tmpfs_devices(thread));
-  std::vector<Path> mounts;
-  for (const auto& [device, place] : devices) {
-    mounts.push_back(proc_path(thread, "root") / place.relative_path());
+  TRY_ASSIGN(const std::vector<Mount> mounts, mounts_seen_by(thread));
+  std::vector<Path> places;
+  for (const Mount& mount : mounts) {
+    if (mount.is_tmpfs) {
+      places.push_back(proc_path(thread, "root") / mount.place.relative_path());
+    }
   }
-  return mounts;
+  return places;
 }
 
 // Its owner may put anything in its place, so it is looked at before it is really opened.

@@ -7,11 +7,11 @@
 #include "os/file.h"
 
 // Files of a tmpfs, and memfds. They can have pages in swap that no process's figures show.
-// No call waits for the swap device, or for a network's file system.
+// No call waits for the swap device, or for a network's file system that is mounted in sight.
 namespace spillway {
 
-// The paths under /proc of those that the thread has open.
-Result<std::vector<Path>> open_tmpfs_files(pid_t thread);
+// The paths under /proc of the thread's open files, but for those that are known to be others.
+Result<std::vector<Path>> possible_open_tmpfs_files(pid_t thread);
 
 // The paths under /proc of each tmpfs that the thread sees.
 Result<std::vector<Path>> tmpfs_mounts(pid_t thread);

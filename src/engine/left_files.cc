@@ -36,7 +36,7 @@ class FileSearch {
     if (!thread) {
       return;
     }
-    for (const Path& file : paths_in(open_tmpfs_files(*thread))) {
+    for (const Path& file : paths_in(possible_open_tmpfs_files(*thread))) {
       note(visit_file(file));
     }
     for (const Path& mount : paths_in(tmpfs_mounts(*thread))) {

@@ -6,6 +6,7 @@
 #include "container/cgroups/cgroup.h"
 #include "container/procfs.h"
 #include "container/tmpfs_files.h"
+#include "os/threads.h"
 
 namespace spillway::swap {
 namespace {
@@ -28,7 +29,7 @@ Result<bool> needs_swap(pid_t thread) {
   if (number_after(mapped, "\nSwap:") != 0) {
     return true;
   }
-  TRY_ASSIGN(const std::vector<Path> paths, open_tmpfs_files(thread));
+  TRY_ASSIGN(const std::vector<Path> paths, possible_open_tmpfs_files(thread));
   for (const Path& path : paths) {
     TRY_ASSIGN(const Fd file, open_tmpfs_file(path));
     TRY_ASSIGN(const uint64_t out, file ? bytes_in_swap(file) : 0);
@@ -37,6 +38,18 @@ Result<bool> needs_swap(pid_t thread) {
     }
   }
   return false;
+}
+
+// To look at a process's mappings waits for as long as that process waits for a page.
+Result<bool> needs_swap_or_hangs(pid_t thread) {
+  constexpr Duration kPatience = 10s;
+  const auto answer = std::make_shared<std::promise<Result<bool>>>();
+  std::future<Result<bool>> awaited = answer->get_future();
+  start_thread("swap-users", [answer, thread] { answer->set_value(needs_swap(thread)); }).detach();
+  if (awaited.wait_for(kPatience) != std::future_status::ready) {
+    return failure("process {} cannot be examined, and may be waiting for a page", thread);
+  }
+  return false_if_gone(awaited.get());
 }
 
 bool is_in_any(pid_t thread, const std::vector<Path>& cgroups) {
@@ -58,7 +71,7 @@ Status check_no_process_needs_swap(const std::vector<Path>& ignored) {
     if (is_pending_for(thread, SIGKILL) || is_in_any(thread, ignored)) {
       continue;
     }
-    TRY_ASSIGN(const bool needs, false_if_gone(needs_swap(thread)));
+    TRY_ASSIGN(const bool needs, needs_swap_or_hangs(thread));
     if (needs) {
       const std::string name = read_file(proc_path(process, "comm")).value_or("");
       return failure("process {} ({}) has pages in swap", process,

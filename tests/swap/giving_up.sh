@@ -40,11 +40,13 @@ spares_the_reader() {
   grep "process $reader (sleep) has pages in swap" /tmp/log || fail "it says $(cat /tmp/log)"
 }
 
-# Bugs 991 and 1231. The reader never opted in, and has only opened the file.
+# Bugs 991, 1231 and 2233. The reader never opted in, and has only opened the file, whose tmpfs no list shows.
 only_force_takes_a_bystanders_pages() {
   leave_a_file_in_swap
   sleep 1000 </dev/shm/left &
   reader=$!
+  await "readlink /proc/$reader/fd/0 | grep -q left"
+  umount -l /dev/shm
   kill_hosts host1 host2 host3
   spares_the_reader swap off --force-if-unused
   spares_the_reader cluster down --dir "$CLUSTER"
@@ -53,7 +55,22 @@ only_force_takes_a_bystanders_pages() {
   await "! kill -0 $server && ! kill -0 $standby"
   spares_the_reader swap recover
   start_hosts host1 host2 host3
-  md5sum </dev/shm/left | cmp - /tmp/sum || fail "the file is not as it was"
+  md5sum <"/proc/$reader/fd/0" | cmp - /tmp/sum || fail "the file is not as it was"
+}
+
+# Bug 2234. Whoever would change its mappings waits for the page too, and then so does whoever would read them.
+a_waiting_process_holds_no_command_up() {
+  leave_a_file_in_swap
+  kill_hosts host1 host2 host3
+  lock_file /dev/shm/left /tmp/locked &
+  waiter=$!
+  await "grep -q shmem_swapin /proc/$waiter/stack && [ -e $SWAP/unreachable ]"
+  echo 5 >"/proc/$waiter/clear_refs" &
+  await "grep -q clear_refs /proc/$!/stack"
+  (! spillway cluster down --dir "$CLUSTER" 2>/tmp/log) &
+  await "grep 'process $waiter cannot be examined' /tmp/log"
+  start_hosts host1 host2 host3
+  await "[ -e /tmp/locked ]"
 }
 
 # Bug 1080.

@@ -27,3 +27,7 @@ def test_force_needs_the_servers_word_that_pages_are_out_of_reach():
 
 def test_swap_off_waits_for_an_area_that_a_killed_command_is_turning_on():
     assert check("an_area_that_is_coming_on_is_waited_for") == 0
+
+
+def test_cluster_down_refuses_beside_a_process_that_cannot_be_examined():
+    assert check("a_waiting_process_holds_no_command_up") == 0
