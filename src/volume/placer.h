@@ -51,6 +51,8 @@ class Placer {
   bool is_stuck() const { return stuck_; }
   // For some seconds, every search has found too few donors for a stripe without local disk.
   bool donors_stay_short() const;
+  // Only slabs that have been granted show that. A donor that offers room may still refuse a lease.
+  void note_donors_suffice() { donors_short_.reset(); }
   // Whether a search for this tier has failed only just now.
   bool has_just_failed(Tier floor, bool regaining = false) const {
     return context_.now() < retry_at(floor, regaining);
@@ -77,7 +79,6 @@ class Placer {
   void carry_out(Plan plan, Tier floor);
   void remember(std::vector<Offer*>& donors);
   void fail(Tier floor);
-  void note_donors(bool are_enough);
   void note_room(bool is_of_use);
   void end_search();
   void report(const Plan& plan);
@@ -100,7 +101,7 @@ class Placer {
   std::string disk_problem_;
   uint64_t donors_room_ = UINT64_MAX;  // These two are in pages.
   uint64_t disk_room_ = 0;
-  // The first and the last search that found too few donors, since one found enough.
+  // The first and the last search that found too few donors, since they last sufficed.
   std::optional<std::pair<Instant, Instant>> donors_short_;
   bool stuck_ = false;
   Tier last_tier_ = Tier::kMemory;

@@ -95,6 +95,7 @@ bool Refills::conclude(const Refill& refill) {
   if (refill.stage() == Refill::Stage::kDone) {
     failing_until_ = {};
     stripe->refusals = 0;
+    placer_.note_donors_suffice();
     report_crowding(*stripe);
     return stripe->is_degraded();
   }

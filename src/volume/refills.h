@@ -14,7 +14,7 @@ namespace spillway {
 // once, since donors share the work and pace it. What it cannot do is left to the Mover.
 class Refills {
  public:
-  Refills(Context& context, DonorLinks& links, Layout& layout, Sealer& sealer, const Placer& placer)
+  Refills(Context& context, DonorLinks& links, Layout& layout, Sealer& sealer, Placer& placer)
       : context_(context), links_(links), layout_(layout), sealer_(sealer), placer_(placer) {}
 
   // Whoever looks over the stripes calls the first, and then the second for each action.
@@ -46,7 +46,7 @@ class Refills {
   DonorLinks& links_;
   Layout& layout_;
   Sealer& sealer_;
-  const Placer& placer_;
+  Placer& placer_;
 
   std::deque<Seat> seats_;  // Repairs first.
   Refill::Shared shared_;
