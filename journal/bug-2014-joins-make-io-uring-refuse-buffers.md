@@ -6,7 +6,7 @@ Status: fixed. Found by: an independent check against the kernel.
 
 **Cause.** io_uring counts a whole huge page against `RLIMIT_MEMLOCK` for any part of it.
 
-**Fix.** As for [bug 2012](bug-2012-joined-memory-counts-twice-after-a-fork.md): no program keeps a page that the policy has joined. Between a join and the next look, a region that is leaving still counts whole.
+**Fix.** As for [bug 2012](bug-2012-joined-memory-counts-twice-after-a-fork.md): no program keeps a page that the policy has joined. A region that is just leaving still counts whole: see [bug 2262](bug-2262-written-huge-pages-stay.md).
 
 **Cost.** See there.
 

@@ -10,4 +10,4 @@ Status: fixed. Found by: a check of the promises against the policy.
 
 **Cost.** A reclaim of 2 MiB before most joins on v2.
 
-**Test.** `swap/test_policy_rules`: `no_room_can_be_made`.
+**Test.** `swap/test_policy_rules`: `room_is_made_first`.

@@ -38,6 +38,9 @@ class Frames {
     return (flags & (bit(KPF_ANON) | bit(KPF_SWAPBACKED))) != 0 && (flags & bit(KPF_HUGE)) == 0;
   }
   bool is_in_huge_page(uint64_t frame) const { return (word(flags_, frame) & bit(KPF_THP)) != 0; }
+  bool is_in_swap_cache(uint64_t frame) const {
+    return (word(flags_, frame) & bit(KPF_SWAPCACHE)) != 0;
+  }
   // Whether these mapped pages are all anonymous memory that can go to swap, are charged to that
   // cgroup, and have no slot in swap that another process may hold.
   bool are_private_to(ino_t cgroup, uint64_t first, size_t count) const {

@@ -16,7 +16,7 @@ mkswap $device >/dev/null
 swapon $device
 cd /sys/fs/cgroup
 echo +cpuset >cgroup.subtree_control
-mkdir -p own other second-node system/slice/service
+mkdir -p own other unused second-node system/slice/service
 echo 1 >second-node/cpuset.mems
 echo +memory >system/cgroup.subtree_control
 echo +memory >system/slice/cgroup.subtree_control

@@ -54,6 +54,7 @@ class ModelTables : public RegionSource {
     size_t region_ins = 0;
     size_t small_bits_set = 0;
     size_t huge_outs = 0;
+    size_t splits = 0;
     size_t small_dirty_outs = 0;
   };
 
@@ -138,6 +139,7 @@ class ModelTables : public RegionSource {
     for (size_t i = 0; i < advice.regions; ++i) {
       RegionSample& region = regions_[advice.first.start / kRegionBytes + i];
       if (advice.kind == Advice::Kind::kSplit) {
+        ++counts.splits;
         region.is_huge = false;
         continue;
       }
@@ -249,6 +251,18 @@ TEST(EvictionTest, AJoinedRegionThatHasNotLeftIsSplit) {
   ASSERT_EQ(process.count_huge(), 1);
   process.run(loops_over(0, 1, 5));
   EXPECT_EQ(process.count_huge(), 0);
+}
+
+// The kernel frees it only when it wants room.
+TEST(EvictionTest, SoIsOneThatHasBeenWrittenOnceThePressureEnds) {
+  ModelTables process(kModelRegions, kModelRegions);
+  process.run(loops_over(0, 1, 2000));
+  process.advise_a_victim();
+  process.run(loops_over(0, 1, 100));
+  EXPECT_EQ(process.counts.splits, 0);
+  process.mood.is_pressed = false;
+  process.run(loops_over(0, 1, 100));
+  EXPECT_EQ(process.counts.splits, 1);
 }
 
 TEST(EvictionTest, TheBitsOfBusySmallPagesAreSeldomCleared) {

@@ -62,6 +62,20 @@ std::vector<Written> page_out(const Fd& process, const Pagemap& pagemap, const A
   return written;
 }
 
+// What had to be mapped for that leaves again, as small pages.
+Outcome undo_join(const Fd& process, const Advice& advice) {
+  const bool was_out = map_if_still_in_memory(advice.first, advice.joined_frame);
+  Outcome outcome;
+  if (!split_joined(process, advice.first, advice.joined_frame)) {
+    outcome.joined_frame = advice.joined_frame;
+  } else if (was_out) {
+    const Advice again{
+        .kind = Advice::Kind::kPageOut, .first = advice.first, .needs_writing = true};
+    outcome.written = page_out(process, Pagemap(advice.first.process), again, /*is_huge=*/false);
+  }
+  return outcome;
+}
+
 }  // namespace
 
 Outcome carry_out(const Advice& advice, SoftLimit& limit) {
@@ -73,8 +87,7 @@ Outcome carry_out(const Advice& advice, SoftLimit& limit) {
   if (advice.kind == Advice::Kind::kClear) {
     advise(*process, Range::of_pages(advice.first.start, advice.regions * kRegionPages), MADV_COLD);
   } else if (advice.kind == Advice::Kind::kSplit) {
-    const bool is_split = split_joined(*process, advice.first, advice.joined_frame);
-    outcome.joined_frame = is_split ? 0 : advice.joined_frame;
+    outcome = undo_join(*process, advice);
   } else {
     if (advice.kind == Advice::Kind::kJoinAndPageOut) {
       outcome.joined_frame = join(*process, advice.first, limit);

@@ -97,6 +97,9 @@ Instant ContainerEvictor::step(const Pressure& pressure, Instant now) {
 void ContainerEvictor::collect_outcomes(Instant now) {
   for (const auto& [advice, outcome] : upkeep_.collect()) {
     planner_.note_end(advice, outcome.joined_frame, now);
+    for (const Written& piece : outcome.written) {
+      written_.add(piece, now);
+    }
   }
   for (const auto& [advice, outcome] : page_outs_.collect()) {
     planner_.note_end(advice, outcome.joined_frame, now);

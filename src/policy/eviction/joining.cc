@@ -83,6 +83,24 @@ uint64_t join(const Fd& process, RegionId region, SoftLimit& limit) {
   return (entry & Pagemap::kPresent) != 0 ? entry & Pagemap::kFrame : 0;
 }
 
+bool map_if_still_in_memory(RegionId region, uint64_t first_frame) {
+  const Result<Frames>& frames = Frames::of_this_thread();
+  if (!frames || !frames->is_in_huge_page(first_frame) || !frames->is_in_swap_cache(first_frame)) {
+    return false;
+  }
+  const Pagemap::Entries entries = Pagemap(region.process).region(region.start);
+  const auto* const swapped = std::ranges::find_if(
+      entries, [](uint64_t entry) { return (entry & Pagemap::kSwapped) != 0; });
+  if (swapped == entries.end() ||
+      chunks_with(Pagemap::pages_with(entries, Pagemap::kPresent)) != 0) {
+    return false;
+  }
+  std::byte ignored{};
+  const uintptr_t address = region.start + (swapped - entries.begin()) * kPageSize;
+  return read_at(open_or_nothing(proc_path(region.process, "mem"), O_RDONLY), &ignored, 1,
+                 static_cast<off_t>(address)) == 1;
+}
+
 // MADV_COLD splits a huge page of which it is given a part, unless that is being written to swap or
 // a fork has come to share it.
 bool split_joined(const Fd& process, RegionId region, uint64_t first_frame) {

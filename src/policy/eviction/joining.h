@@ -23,6 +23,10 @@ bool is_own_memory(RegionId region);
 // JoinGate open.
 uint64_t join(const Fd& process, RegionId region, SoftLimit& limit);
 
+// A huge page that has been written to swap stays in memory, unmapped, until the kernel wants room.
+// If the region has no page but that one, this maps it, so that it can be split, and says so.
+bool map_if_still_in_memory(RegionId region, uint64_t first_frame);
+
 // Splits that huge page if the region has any of it. False if it is still whole there.
 bool split_joined(const Fd& process, RegionId region, uint64_t first_frame);
 

@@ -86,8 +86,9 @@ void Planner::look_at(RegionId id, Mood mood, Instant now, std::vector<Advice>& 
     return;
   }
   // A huge page that stays would be copied whole after a fork, stay charged when a part is freed,
-  // and count whole when a part is pinned.
-  if (region.joined_frame != 0 && region.pages != 0 && now >= region.split_from) {
+  // and count whole when a part is pinned. Without pressure, even one that was written stays.
+  if (region.joined_frame != 0 && (region.pages != 0 || !mood.is_pressed) &&
+      now >= region.split_from) {
     region.is_busy = true;
     advice.push_back(
         {.kind = Advice::Kind::kSplit, .first = id, .joined_frame = region.joined_frame});

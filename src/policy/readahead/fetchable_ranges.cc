@@ -1,8 +1,11 @@
 #include "policy/readahead/fetchable_ranges.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <span>
 
+#include "container/cgroups/cgroup.h"
 #include "os/threads.h"
 #include "policy/frames.h"
 
@@ -25,13 +28,13 @@ const Mapping* mapping_at(const std::vector<Mapping>& all, uintptr_t address) {
   return !rest.empty() && rest.front().range.contains(address) ? &rest.front() : nullptr;
 }
 
-bool is_in_shared_memory(uint64_t entry) {
-  const Result<Frames>& frames = Frames::of_this_thread();
-  return (entry & Pagemap::kPresent) != 0 && frames &&
-         frames->is_swappable(entry & Pagemap::kFrame);
-}
-
 }  // namespace
+
+FetchableRanges::FetchableRanges() {
+  struct stat own {};
+  agents_cgroup_ =
+      ::stat(Cgroup::path_of(::getpid()).value_or({}).c_str(), &own) == 0 ? own.st_ino : 0;
+}
 
 // They are read early if the fault does not agree with them.
 const std::vector<Mapping>& FetchableRanges::mappings_of(pid_t process, uintptr_t fault,
@@ -54,7 +57,12 @@ FetchableRanges::Found FetchableRanges::find(pid_t process, const Pagemap& pagem
                                              Range wanted) {
   const uint64_t entry = pagemap.entry(fault);
   Found found{.ranges = {}, .is_shared_memory = (entry & Pagemap::kFileOrShared) != 0};
-  if (found.is_shared_memory && !is_in_shared_memory(entry)) {
+  const Result<Frames>& frames = Frames::of_this_thread();
+  const uint64_t frame = entry & Pagemap::kFrame;
+  const bool is_swappable =
+      (entry & Pagemap::kPresent) != 0 && frames && frames->is_swappable(frame);
+  has_charged_agent_ |= is_swappable && frames->cgroup_of(frame) == agents_cgroup_;
+  if (has_charged_agent_ || (found.is_shared_memory && !is_swappable)) {
     return found;
   }
   const std::vector<Mapping>& all = mappings_of(process, fault, found.is_shared_memory);

@@ -19,7 +19,11 @@ class FetchableRanges {
     bool is_shared_memory = false;  // Or else anonymous.
   };
 
-  // The parts of `wanted` that are memory of the same kind as the page at `fault`.
+  FetchableRanges();
+
+  // The parts of `wanted` that are memory of the same kind as the page at `fault`. None, from then
+  // on, once such a page is charged to the agent: the kernel charges a page whose cgroup has been
+  // removed to whoever fetches it, and nothing tells those beforehand.
   Found find(pid_t process, const Pagemap& pagemap, uintptr_t fault, Range wanted);
 
  private:
@@ -30,6 +34,8 @@ class FetchableRanges {
 
   const std::vector<Mapping>& mappings_of(pid_t process, uintptr_t fault, bool has_file);
 
+  ino_t agents_cgroup_ = 0;
+  bool has_charged_agent_ = false;
   std::unordered_map<pid_t, Known> known_;
   Instant rest_until_{};
 };

@@ -3,6 +3,7 @@
 
 #include <fcntl.h>
 #include <linux/mempolicy.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -28,16 +29,29 @@ void leave_memory(const Pages& pages, std::string_view cgroup = "own") {
   }
 }
 
-// As after a fault on the first page. A queue drops what has waited long, so it asks several times.
-void fetch(pid_t process, const Pages& pages) {
-  AdviceQueue queue("fetcher", 1);
-  ProcessMemory memory("/sys/fs/cgroup/own", queue);
-  for (int round = 0; round < 3; ++round) {
-    memory.fetch(process, Range::of_pages(address_of(pages), pages.count()), address_of(pages));
-    const auto done = std::make_shared<std::promise<void>>();
-    queue.add(monotonic_now() + 1h, [done] { done->set_value(); });
-    done->get_future().wait();
+// It plays the agent, and moves this process to /other for that. The pages stay with their cgroup.
+struct Fetcher {
+  Fetcher() {
+    move_to_cgroup("other");
+    memory.emplace("/sys/fs/cgroup/own", queue);
   }
+
+  // As after a fault on the first page. A queue drops what has waited long, so it asks thrice.
+  void fetch(pid_t process, const Pages& pages) {
+    for (int round = 0; round < 3; ++round) {
+      memory->fetch(process, Range::of_pages(address_of(pages), pages.count()), address_of(pages));
+      const auto done = std::make_shared<std::promise<void>>();
+      queue.add(monotonic_now() + 1h, [done] { done->set_value(); });
+      done->get_future().wait();
+    }
+  }
+
+  AdviceQueue queue{"fetcher", 1};
+  std::optional<ProcessMemory> memory;
+};
+
+void fetch(pid_t process, const Pages& pages) {
+  Fetcher().fetch(process, pages);
 }
 
 void await_fetched(const Pages& pages, const std::function<void()>& ask) {
@@ -83,6 +97,31 @@ void anonymous_memory_is_fetched() {
 
 void shared_memory_is_fetched() {
   memory_is_fetched_without_the_file_beside_it<kAnonymousShared>();
+}
+
+void fetching_ends_once_it_has_charged_the_agent() {
+  SYS(mkdir("/sys/fs/cgroup/system/removed", S_IRWXU));
+  move_to_cgroup("system/removed");
+  Pages all = map_regions(2);
+  all.write_all();
+  leave_memory(all, "system/removed");
+  Pages witness = Pages::map(1);
+  witness.write(0);
+  Fetcher fetcher;
+  const Pages first(all.at(0), kRegionPages);
+  const Pages second(all.at(kRegionPages), kRegionPages);
+  SYS(rmdir("/sys/fs/cgroup/system/removed"));
+  // Its pages are shown as its parent's once the kernel has taken it offline.
+  const uint64_t frame = Pagemap(getpid()).entry(address_of(witness)) & Pagemap::kFrame;
+  while (Frames::of_this_thread()->cgroup_of(frame) !=
+         Cgroup::open("/sys/fs/cgroup/system")->id()) {
+    usleep(10'000);
+  }
+  await_fetched(first, [&] { fetcher.fetch(getpid(), first); });
+  all.check(0);
+  fetcher.fetch(getpid(), first);
+  fetcher.fetch(getpid(), second);
+  EXPECT(second.pages_out() == second.count(), "it fetches on");
 }
 
 // The fetcher's own node is the first.
@@ -182,5 +221,6 @@ int main(int count, char** words) {
             {NAMED(a_mapped_file_is_not_fetched), NAMED(anonymous_memory_is_fetched),
              NAMED(shared_memory_is_fetched), NAMED(fetched_pages_keep_to_the_cpuset),
              NAMED(an_ancestors_protection_holds), NAMED(anothers_file_is_not_paged_out),
+             NAMED(fetching_ends_once_it_has_charged_the_agent),
              NAMED(hugetlb_pages_are_not_listed), NAMED(a_shared_huge_page_is_listed_once)});
 }

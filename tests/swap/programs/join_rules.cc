@@ -8,7 +8,10 @@
 
 #include <csignal>
 
+#include "base/text.h"
+#include "kit/system.h"
 #include "os/pidfd.h"
+#include "policy/eviction/advising.h"
 #include "policy/eviction/join_gate.h"
 #include "policy/eviction/joining.h"
 #include "policy/frames.h"
@@ -32,9 +35,8 @@ RegionId id_of(const Pages& region) {
   return {getpid(), address_of(region)};
 }
 
-uint64_t try_to_join(const Pages& region, const Pressure& pressure = {}) {
+uint64_t try_to_join(const Pages& region) {
   SoftLimit limit("/sys/fs/cgroup/own");
-  limit.follow(pressure);
   const uint64_t frame = join(*open_pidfd(getpid()), id_of(region), limit);
   region.check(0);
   return frame;
@@ -84,6 +86,19 @@ void a_page_that_comes_back_is_split() {
   }
   EXPECT(!is_huge(region), "it was not split");
   region.check_all();
+}
+
+void a_written_page_that_nobody_frees_is_split() {
+  const Pages region = map_region();
+  Advice split{.kind = Advice::Kind::kSplit, .first = id_of(region)};
+  split.joined_frame = try_to_join(region);
+  EXPECT(split.joined_frame != 0, "it was not joined");
+  SYS(madvise(region.at(0), region.bytes(), MADV_PAGEOUT));
+  for (SoftLimit limit("/sys/fs/cgroup/own"); split.joined_frame != 0; usleep(10'000)) {
+    split.joined_frame = carry_out(split, limit).joined_frame;
+  }
+  region.check_all();
+  EXPECT(!is_huge(region), "it has come back as a huge page");
 }
 
 void rewritten_pages_from_swap_are_joined() {
@@ -137,8 +152,22 @@ void another_cgroup_is_charged() {
   expect_refusal(region);
 }
 
-void no_room_can_be_made() {
-  EXPECT(try_to_join(map_region(), {.limit = kMiB, .is_limit_soft = true}) == 0, "it was joined");
+// There is room for half of the copy, and a cached file that can be dropped.
+void room_is_made_first() {
+  move_to_cgroup("unused");
+  const int file = scratch_file();
+  SYS(fallocate(file, 0, 0, 4 * kRegionBytes));
+  const Pages cache = map_regions(4, MAP_SHARED, file);
+  cache.check_all();
+  SYS(munmap(cache.at(0), cache.bytes()));
+  const Pages region = map_region();
+  const Path cgroup = "/sys/fs/cgroup/unused";
+  const auto peak = [&] { return to_number(*read_file(cgroup / "memory.peak")); };
+  const Pressure pressure{.limit = peak() + kMiB, .is_limit_soft = true};
+  SoftLimit limit(cgroup);
+  limit.follow(pressure);
+  EXPECT(join(*open_pidfd(getpid()), id_of(region), limit) != 0, "it was not joined");
+  EXPECT(peak() <= pressure.limit, "it was {} bytes over", peak() - pressure.limit);
 }
 
 void huge_pages_are_off() {
@@ -174,11 +203,12 @@ extern "C" int mprotect(void* addr, size_t len, int prot) noexcept {
 }
 
 int main(int count, char** words) {
-  run_named({words, static_cast<size_t>(count)},
-            {NAMED(own_pages_are_joined_and_split), NAMED(a_page_that_comes_back_is_split),
-             NAMED(rewritten_pages_from_swap_are_joined), NAMED(a_fork_shares),
-             NAMED(a_fork_shares_through_swap), NAMED(a_part_is_given_back),
-             NAMED(a_file_is_beneath), NAMED(it_is_locked), NAMED(another_cgroup_is_charged),
-             NAMED(no_room_can_be_made), NAMED(huge_pages_are_off),
-             NAMED(the_kernel_forgets_writes), NAMED(the_kernel_cannot_be_tested)});
+  run_named(
+      {words, static_cast<size_t>(count)},
+      {NAMED(own_pages_are_joined_and_split), NAMED(a_page_that_comes_back_is_split),
+       NAMED(rewritten_pages_from_swap_are_joined), NAMED(a_fork_shares),
+       NAMED(a_fork_shares_through_swap), NAMED(a_part_is_given_back), NAMED(a_file_is_beneath),
+       NAMED(it_is_locked), NAMED(another_cgroup_is_charged), NAMED(room_is_made_first),
+       NAMED(a_written_page_that_nobody_frees_is_split), NAMED(huge_pages_are_off),
+       NAMED(the_kernel_forgets_writes), NAMED(the_kernel_cannot_be_tested)});
 }

@@ -1,6 +1,6 @@
-# Bug 2222: the policy paged out pages of another cgroup's file
+# Bug 2263: the policy paged out pages of another cgroup's file
 
-Status: fixed. Found by: a search for the mistake of [bug 2013](bug-2013-joins-move-anothers-file.md) in the other kinds of advice.
+Status: fixed. Found by: an independent check of the policy, and a search for the mistake of [bug 2013](bug-2013-joins-move-anothers-file.md) in the other kinds of advice.
 
 **How it showed.** A process rewrote half of its private mapping of another cgroup's memfd, and read the rest. The advice to page the region out sent that rest to swap too.
 
