@@ -31,4 +31,22 @@ On the development machine's 7.3 and its loop devices, two runs each way showed 
 Failing it loses the neighbours, and answering it makes up bytes for the lost page. So there these stay exposed: reads that were sent before the server knew, and read-ahead by advice.
 A device that 0.1.0 has made merges until the swap is next turned off.
 
+**A later attempt: have the kernel ask again, page by page.** A driver can only fail all that is left of a request. But `dm-multipath` keeps each bio that fails, and sends it again when its path is reinstated.
+This was tried in a guest with Linux 6.12 and ublk, on `file_disk`, with the fourth of eight merged pages lost:
+
+1. A scratch build failed a request of several pages with `EIO`, and one of a single page with `ENODATA`, which multipath does not retry.
+2. Over the device went the table `multipath 3 queue_if_no_path queue_mode bio 0 1 1 round-robin 0 1 1 DEVICE 1`.
+3. Once the path had failed, `nomerges` was set to 2, and the path was reinstated by a message.
+
+| | `read_neighbours` |
+|---|---|
+| The device alone | `...XXXXX` |
+| Beneath multipath | `...X....` |
+
+So it can be done there, and merging stays on until a read fails. It ran once, with direct reads and not with swap, and was not timed. It is not in the product, and the bug stays open:
+
+- Swap would lie on a second device, which the server, its standby, recovery, the sweep and `doctor` would all have to know. Until the server reinstates the path, every request of that area waits.
+- NBD turns every error into `EIO`, so a lost page would be retried for ever.
+- Where the kernel joins neighbours in one bio, as 7.3 does, it gains nothing.
+
 **Tests.** `lost_pages_spare_their_neighbours` in `tests/swap/safe_pages.sh`, and `neighbours_are_spared_before_the_loss_is_known`, which is expected to fail on 7.3.
