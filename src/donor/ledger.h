@@ -126,7 +126,7 @@ class Ledger {
   void restore_in_memory(SlabRecord record, KeptRecord kept, std::vector<KeptSlab>& places);
   void restore_parked(SlabRecord record, KeptRecord kept, std::vector<KeptSlab>& places);
   void restore_torn(std::vector<KeptSlab>& places);
-  void log_restored(uint64_t missing_bytes) const;
+  void log_restored(uint64_t missing_bytes);
   Slab& add_kept(const SlabLabel& label, uint64_t size, std::unique_ptr<MemorySlab> memory,
                  std::unique_ptr<DiskSlab> disk);
   // Null where memory does not last.

@@ -182,7 +182,15 @@ void Ledger::restore_torn(std::vector<KeptSlab>& places) {
   }
 }
 
-void Ledger::log_restored(uint64_t missing_bytes) const {
+void Ledger::log_restored(uint64_t missing_bytes) {
+  uint64_t elsewhere = 0;
+  for_each_slab(
+      [&](const Slab& slab) { elsewhere += slab.disk && slab.disk->is_retired() ? slab.size : 0; });
+  if (elsewhere > missing_bytes) {
+    spdlog::warn(
+        "{} of slabs are parked in an earlier folder. Keep it until nothing is parked here",
+        format_size(elsewhere - missing_bytes));
+  }
   if (stats_.lent_bytes != 0) {
     spdlog::info(
         "lending on the {} of slabs that the last agent has left in memory, of which {} are not "

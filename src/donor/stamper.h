@@ -30,7 +30,7 @@ class Stamper {
   void forget(Slab& slab);
 
   // Sets this donor's stamps apart from those of others that have started from the same one.
-  void set_author(uint64_t author) { author_ = author; }
+  void set_author(uint64_t author) { author_ = author | 1; }
   // From now on no stamp waits for its turn.
   void hurry();
   bool is_idle() const { return queue_.empty() && under_way_ == 0; }
@@ -42,7 +42,7 @@ class Stamper {
   Clock& clock_;
   std::function<void(Slab&)> write_record_;
   Ended ended_;
-  uint64_t author_ = 0;
+  uint64_t author_ = 1;      // Zero is for stamps that prove nothing.
   std::deque<Slab*> queue_;  // By Slab::stamp_due_at.
   size_t under_way_ = 0;
   bool is_hurried_ = false;

@@ -24,7 +24,7 @@ class DirectDisk final : public Disk {
 
   // Has lasting slabs kept in this folder, and begins to read what an earlier process has left
   // there. Call it first, if at all. It fails if another process is using the folder.
-  // Slabs in the earlier folders are found too, as retired ones.
+  // Slabs in the earlier folders are found too, as retired ones, unless their disk hangs.
   Status keep_in(const Path& folder, std::span<const Path> earlier_folders = {});
 
   // These three are in place of keep_in(), for an owner that locks the folders itself. After the
@@ -41,7 +41,7 @@ class DirectDisk final : public Disk {
   Result<std::unique_ptr<DiskSlab>> allocate_probe(uint64_t size) override;
   Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) override;
   std::vector<KeptSlab> take_kept() override;
-  uint64_t loading_bytes() const override { return awaits_files_ ? kPageSize : loading_.load(); }
+  uint64_t loading_bytes() const override;
   uint64_t erasing_bytes() const override { return erasing_; }
   bool may_bring_back_erased() const override { return erasing_ != 0 || erasure_failed_; }
   bool fails_to_clear() const override;
@@ -108,9 +108,12 @@ class DirectDisk final : public Disk {
   uint64_t most_room_ = 0;                // That the file system has been seen to have.
   std::atomic<uint64_t> unreserved_ = 0;  // Allocated, but not yet taken from the file system.
   std::atomic<uint64_t> loading_ = 0;
+  std::atomic<uint64_t> loading_earlier_ = 0;  // The same, in keep_in()'s earlier folders.
+  std::atomic<Instant> earlier_read_at_ = monotonic_now();  // When those last made progress.
   std::atomic<uint64_t> erasing_ = 0;
   std::atomic<size_t> releases_queued_ = 0;
   std::atomic<size_t> releases_put_off_ = 0;
+  std::atomic<size_t> unused_to_clear_ = 0;  // Places that were found with no sound header.
   std::atomic<bool> erasure_failed_ = false;
   std::atomic<Instant> erased_at_{};  // When the last erasure ended, or one was first asked for.
   std::unique_ptr<Timer> clearing_timer_ = loop_.new_timer([this] { clear_again(); });

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <spdlog/spdlog.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
@@ -112,7 +113,7 @@ Result<std::unique_ptr<MemoryFolder>> MemoryFolder::open(const Path& path) {
 }
 
 // Beside the folder, since earlier releases refuse one that has any other file in it.
-Result<std::vector<Path>> MemoryFolder::note_disk_folder(const Path& folder) const {
+std::vector<Path> MemoryFolder::note_disk_folder(const Path& folder) const {
   const Path list = path_.string() + ".disks";
   const std::string noted = read_file(list).value_or("");
   std::string lines = folder.string() + '\n';
@@ -124,7 +125,11 @@ Result<std::vector<Path>> MemoryFolder::note_disk_folder(const Path& folder) con
       lines += line.string() + '\n';
     }
   }
-  TRY(replace_file(list, lines));
+  if (const Status written = lines == noted ? Status() : replace_file(list, lines); !written) {
+    spdlog::warn(
+        "drain before the next change of `disk_directory`, since this one cannot be noted: {}",
+        written.error().message);
+  }
   return earlier;
 }
 

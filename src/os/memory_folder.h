@@ -31,7 +31,7 @@ class MemoryFolder {
 
   // Notes where the slabs' copies on disk go from now on. Returns the last few other folders of the
   // same name that they have gone to since the boot.
-  Result<std::vector<Path>> note_disk_folder(const Path& folder) const;
+  std::vector<Path> note_disk_folder(const Path& folder) const;
 
   // Returns the records, and removes the slabs that none of them names. Call it first.
   Result<std::vector<Entry>> load();

@@ -6,8 +6,10 @@
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <bit>
 #include <csignal>
 #include <cstring>
 #include <set>
@@ -22,7 +24,14 @@ namespace {
 constexpr std::array<char, 8> kHeaderMagic = {'s', 'p', 'w', 's', 'l', 'a', 'b', '1'};
 
 // For a stamp that is to prove nothing.
-constexpr uint64_t kNoAuthor = UINT64_MAX;
+constexpr uint64_t kNoAuthor = 0;
+
+// It follows the note. A copy of a file that was in use can have the latest stamps and lack pages,
+// so a stamp proves something only in the file that it was written to.
+struct StoredStamp {
+  DiskStamp stamp;
+  uint64_t file;
+};
 
 // The first page of a header. The slots follow in the next.
 struct FirstPage {
@@ -52,6 +61,14 @@ void avoid_copy_on_write(const Fd& empty_file) {
     flags |= FS_NOCOW_FL;
     ::ioctl(empty_file.get(), FS_IOC_SETFLAGS, &flags);
   }
+}
+
+// An inode's number is used again, but not with the same time of birth.
+uint64_t identity_of(const Fd& file) {
+  struct statx found {};
+  ::statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &found);
+  return std::rotl(uint64_t{found.stx_ino}, 32) ^
+         (static_cast<uint64_t>(found.stx_btime.tv_sec) * std::nano::den + found.stx_btime.tv_nsec);
 }
 
 bool is_open_elsewhere(const Fd& file) {
@@ -155,6 +172,7 @@ Status SlabFile::adopt(Fd file) {
   if (::dup3(file.get(), file_.get(), O_CLOEXEC) < 0) {
     return errno_failure("open a file in {}", directory_.string());
   }
+  identity_ = identity_of(file);
   is_open_ = true;
   return {};
 }
@@ -184,7 +202,7 @@ Status SlabFile::prepare(uint64_t position) {
 }
 
 Status SlabFile::write_header(const Header& header) const {
-  CHECK(header.label.size() + header.note.size() + sizeof(DiskStamp) < kMaxLabelSize &&
+  CHECK(header.label.size() + header.note.size() + sizeof(StoredStamp) < kMaxLabelSize &&
         header.note.size() <= UINT8_MAX && header_size_for(header.slots.size()) <= header_size_);
   FirstPage page{
       .magic = kHeaderMagic,
@@ -194,7 +212,8 @@ Status SlabFile::write_header(const Header& header) const {
       .label_size = static_cast<uint32_t>(header.label.size())};
   std::byte* const note_size = std::ranges::copy(header.label, page.label.data()).out;
   *note_size = static_cast<std::byte>(header.note.size());
-  std::ranges::copy(bytes_of(header.stamp), std::ranges::copy(header.note, note_size + 1).out);
+  std::ranges::copy(bytes_of(StoredStamp{header.stamp, identity_}),
+                    std::ranges::copy(header.note, note_size + 1).out);
   page.checksum = checksum_of(page, header.slots);
   const MutableBytes all = disk_buffer().first(header_size_for(header.slots.size()));
   std::ranges::fill(all, std::byte{0});
@@ -261,14 +280,18 @@ Result<std::optional<SlabFile::Header>> SlabFile::read_header(uint64_t position)
       rest.first(std::min(static_cast<size_t>(page.label.at(page.label_size)), rest.size()));
   header.note.assign(note.begin(), note.end());
   const Bytes after_note = rest.subspan(note.size());
-  std::memcpy(&header.stamp, after_note.data(), std::min(after_note.size(), sizeof header.stamp));
+  StoredStamp stored{};
+  std::memcpy(&stored, after_note.data(), std::min(after_note.size(), sizeof stored));
+  header.stamp = stored.stamp;
+  header.stamp.author = stored.file == identity_ ? stored.stamp.author : kNoAuthor;
   const MutableBytes slots = std::as_writable_bytes(std::span(header.slots));
   std::ranges::copy(all.bytes().subspan(kPageSize, slots.size()), slots.begin());
   return page.checksum == checksum_of(page, header.slots) ? std::optional(std::move(header))
                                                           : std::nullopt;
 }
 
-Result<std::vector<SlabFile::Header>> SlabFile::load(std::vector<uint64_t>& unused) {
+Result<std::vector<SlabFile::Header>> SlabFile::load(std::vector<uint64_t>& unused,
+                                                     const std::function<void()>& on_progress) {
   Result<Fd> file = open_file(directory_ / name_, O_RDWR | O_NOFOLLOW);
   if (!file) {
     TRY_ASSIGN(file, open_file(directory_ / name_, O_RDONLY | O_NOFOLLOW));
@@ -280,6 +303,7 @@ Result<std::vector<SlabFile::Header>> SlabFile::load(std::vector<uint64_t>& unus
   std::vector<Header> headers;
   std::set<uint64_t> blank;
   for (; end_ < file_size_; end_ += stride()) {
+    on_progress();
     // A place whose header cannot be read just now is left as it is.
     if (const auto header = read_header(end_ + header_size_); !header) {
       spdlog::warn("passing over a slab in {}: {}", (directory_ / name_).string(),
@@ -296,7 +320,7 @@ Result<std::vector<SlabFile::Header>> SlabFile::load(std::vector<uint64_t>& unus
       header.slots.clear();
       header.stamp.author = kNoAuthor;
     }
-    // A program that copied the file while it was in use has read such a place before the stamp.
+    // A backup that was made while the file was in use has read such a place before the stamp.
     if (!header.slots.empty() && header.spare_position < header.position) {
       header.stamp.author = kNoAuthor;
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -63,7 +64,8 @@ class SlabFile {
 
   // Opens a file that an earlier process has left, before any other call. Returns its sound
   // headers, and adds to `unused` the places that must be given back before they can be taken.
-  Result<std::vector<Header>> load(std::vector<uint64_t>& unused);
+  Result<std::vector<Header>> load(std::vector<uint64_t>& unused,
+                                   const std::function<void()>& on_progress);
 
  private:
   Status open_behind_unread_places();
@@ -82,6 +84,7 @@ class SlabFile {
   uint64_t file_size_ = 0;           // The worker's.
   bool is_read_only_ = false;        // The same.
   std::vector<uint64_t> uncleared_;  // The same.
+  uint64_t identity_ = 0;            // The same.
   std::atomic<bool> has_uncleared_ = false;
 
   std::mutex mutex_;

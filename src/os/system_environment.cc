@@ -33,9 +33,8 @@ Result<std::unique_ptr<SystemEnvironment>> SystemEnvironment::create(EventLoop& 
   TRY_ASSIGN(auto memory_folder, open_memory_folder(options.memory_folder));
   std::vector<Path> earlier_folders = options.earlier_slab_folders;
   if (memory_folder && !options.slab_folder.empty()) {
-    TRY_ASSIGN(const std::vector<Path> noted,
-               memory_folder->note_disk_folder(absolute(options.slab_folder)));
-    std::ranges::copy(noted, std::back_inserter(earlier_folders));
+    std::ranges::copy(memory_folder->note_disk_folder(absolute(options.slab_folder)),
+                      std::back_inserter(earlier_folders));
   }
   system->memory_ = std::make_unique<HugePageMemory>(
       loop, lends == Lends::kYes ? HugePageMemory::kDonorsWorkers : 0, std::move(memory_folder));

@@ -8,7 +8,6 @@ import pytest
 
 from harness import MIB, wait_until
 from harness.checks import assert_same, needs_root
-from harness.throttle import throttled
 
 pytestmark = needs_root
 
@@ -66,9 +65,23 @@ def test_slabs_that_were_released_meanwhile_are_cleared_afterwards(start_cluster
     wait_until(lambda: not donor.status()["disk_unfit"], "the disk counts as fit")
 
 
-def test_a_drain_ends_beside_a_hung_disk(start_cluster, start_device):
-    cluster = start_cluster(hosts=5, slab="2M")
-    start_device(cluster[0], SIZE).fill()
-    donor = cluster.fullest_donor()
-    with throttled([donor.pid], donor.directory, 2):
-        donor.command("drain", "--timeout=90")
+def test_a_disk_that_refused_writes_at_the_start_counts_as_fit_once_it_is_mended(start_cluster, start_device):
+    borrower, donor, _ = start_cluster(hosts=3, slab="2M")
+    device = start_device(borrower, SIZE)
+    device.fill()
+    device.kill()
+    wait_until(lambda: donor.lent_bytes() == 0 and bytes_on_disk(donor) < MIB, "the disk is clear")
+    with refusing_writes(donor):
+        donor.start()
+        wait_until(lambda: donor.status()["disk_unfit"], "the status shows the disk's refusal")
+    wait_until(lambda: not donor.status()["disk_unfit"], "the disk counts as fit")
+
+
+def test_a_drain_ends_beside_a_hung_disk(start_cluster, start_device, freezable_disk):
+    borrower, donor, _, spare = start_cluster(hosts=4, slab="2M")
+    freeze = freezable_disk(donor)
+    spare.lend(0)
+    start_device(borrower, SIZE).fill()
+    spare.lend("256M")
+    freeze()
+    donor.command("drain", "--timeout=60")
