@@ -13,4 +13,4 @@ Status: partly fixed. Found by: an independent check of jobs. One kept 1 GiB res
 **What is left.** The mistake remains if the filling process also has a thread that computes without faults, or if shared memory has huge pages, which is not the default.
 The call itself cannot be seen: `/proc/PID/syscall` and `stack` say nothing of a running thread, and a probe of the file's lock would wait for it.
 
-**Test.** `holds_the_limit_while_it_fills_a_memfd_by_windows` in `swap/jobs.sh`.
+**Test.** `holds_the_limit_while_it_fills_a_memfd_by_windows` in `swap/jobs.sh`. Expected to fail: `test_a_job_that_fills_a_memfd_by_windows_beside_a_busy_thread_keeps_its_limit`.

@@ -9,6 +9,7 @@
 //   windows MIB fills a memfd of that size through one populated mapping of a MiB after another
 //   load MIB    reads that much into a new mapping, in one call, which must not come back short
 //   load-by-parts MIB   the same, 64 KiB at a time
+//   spin        starts a thread that computes for ever
 //   write       rewrites every page
 //   check       reads every page back
 //   out         answers with the bytes that are not in memory
@@ -145,6 +146,14 @@ std::string obey(const std::string& command, std::vector<Pages>& memory) {
     const int file = SYS(memfd_create("puppet", 0));
     SYS(ftruncate(file, static_cast<off_t>(mib * kPagesPerMiB * kPage)));
     memory.emplace_back(Pages::map(mib * kPagesPerMiB, MAP_SHARED, file)).write_all();
+    return "ok";
+  }
+  if (command == "spin") {
+    std::thread([] {
+      while (true) {
+        std::this_thread::yield();
+      }
+    }).detach();
     return "ok";
   }
   if (command == "windows") {

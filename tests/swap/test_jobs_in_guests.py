@@ -2,11 +2,13 @@
 
 import pytest
 
+from harness.checks import KnownFailure, known_failure_if
 from swap.guests import HERE, run_checks
 
 pytestmark = pytest.mark.guest
 
 SWAP = ["--set", 'engine = "swap"\ncompressed_tier = false']
+PASSED_ITS_LIMIT = 3
 SIZES = "holds_the_limit_and_the_total; pages_nothing_of_one_that_fits; lets_go; keeps_out_of_zswap"
 TROUBLES = "waits_for_a_stalled_device; has_a_new_agent_while_the_device_stalls; outlives_the_hosts_swap"
 
@@ -31,6 +33,20 @@ def test_the_agent_keeps_resident_sizes_and_clears_up():
 def test_large_fallocates_succeed_while_the_job_takes_faults():
     checks = "for _ in $(seq 10); do makes_a_large_fallocate_beside_faults; done"
     assert run_checks("jobs.sh", checks, "6.12-generic", ["ublk"], cluster=SWAP, processors=2) == 0
+
+
+@pytest.mark.long
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 2030: a busy thread passes for the caller of a fallocate")
+def test_a_job_that_fills_a_memfd_by_windows_beside_a_busy_thread_keeps_its_limit():
+    status = run_checks("jobs.sh", f"""
+        start_run --memory 32M
+        perform spin "windows 64"
+        peak=$(cat "$cgroup/$peak_file")
+        ends_with 0
+        [ "$peak" -le $((40 * MIB)) ] || exit {PASSED_ITS_LIMIT}
+    """, "6.12-generic", ["ublk"], cluster=SWAP, processors=2)
+    known_failure_if(status == PASSED_ITS_LIMIT)
+    assert status == 0
 
 
 def test_a_job_starts_though_swap_is_slow_to_be_turned_on():
