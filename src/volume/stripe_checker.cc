@@ -11,7 +11,7 @@ constexpr Duration kRestAfterFailedCheck = 10s;
 bool is_only_suspect(const Stripe& stripe) {
   const auto has_other_trouble = [](const Member& one) {
     return one.standing != Standing::kLent || !one.can_ask() ||
-           (one.damaged && (one.link() == nullptr || one.link()->is_distrusted()));
+           (one.damaged && one.link() != nullptr && one.link()->is_distrusted());
   };
   return stripe.members_where(std::mem_fn(&Member::damaged)) != 0 &&
          stripe.members_where(has_other_trouble) == 0 && !stripe.is_being_written();
@@ -43,7 +43,12 @@ void StripeChecker::step(bool may_begin) {
     if ((check_->wrong & bit(i)) != 0) {
       member.link()->release(member);
     } else if (member.damaged) {
-      member.link()->mark_checked(member.slab());
+      if (member.link() != nullptr) {
+        member.link()->mark_checked(member.slab());
+      } else {
+        stripe->check_after =
+            context_.now() + kRestAfterFailedCheck;  // It may still refuse writes.
+      }
       member.damaged = member.may_be_stale = false;
     }
   }

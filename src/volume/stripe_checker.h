@@ -7,7 +7,8 @@
 namespace spillway {
 
 // Lets members that are only suspected of damage count again, when there is no room to move their
-// pages to. Those are mostly torn slabs that have returned to their donors' memory.
+// pages to. Those are mostly torn slabs that have returned to their donors' memory, and slabs on
+// a local disk that has refused a write.
 //
 // It reads every live row of one such stripe from every member. The stripe takes no writes
 // meanwhile, so if all rows are right, and no member's standing has changed, the stripe is whole.

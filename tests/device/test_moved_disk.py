@@ -4,12 +4,14 @@ import shutil
 import signal
 import struct
 import subprocess
+import time
 
 import nbd
 import pytest
 
 from harness import MIB, wait_until
-from harness.checks import assert_same, needs_root
+from harness.checks import KnownFailure, assert_same, known_failure_if, needs_root
+from harness.process import open_files
 from harness.program import spillway
 from harness.reboot import PROMISED
 
@@ -204,3 +206,32 @@ def test_a_move_that_an_earlier_version_left_half_done_is_taken_up(host, state, 
         device = start()
         assert_same(device.read(), data)
         device.kill()
+
+
+@pytest.mark.long
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 2150: the volume keeps its old files open")
+def test_deleting_the_old_directory_frees_its_room(host, state, start_device):
+    device = start_device(host, SIZE, state=state)
+    data = device.fill()
+    old, new = host.directory / "disk", host.directory / "ssd"
+    host.configure(disk_directory=str(new))
+    host.restart(keep_slabs=True)
+    wait_until(lambda: f"are now in {new}" in device.log.read_text(), "the pages have moved")
+    assert succeeds("rm", "-r", old)
+    time.sleep(LONGER_THAN_CLEANUP)
+    assert_same(device.read(), data)
+    known_failure_if(any(str(file.resolve()).startswith(f"{old}/") for file in open_files(device.process.pid)))
+
+
+@pytest.mark.long
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 2148: it keeps the directory that it began with")
+def test_a_volume_without_a_state_folder_uses_the_new_directory_too(host, start_device):
+    device = start_device(host, SIZE)
+    device.write(b"a" * MIB)
+    new = host.directory / "ssd"
+    host.configure(disk_directory=str(new))
+    host.restart(keep_slabs=True)
+    device.status()
+    data = device.fill()
+    assert_same(device.read(), data)
+    known_failure_if(not any(str(file.resolve()).startswith(f"{new}/#") for file in open_files(device.process.pid)))
