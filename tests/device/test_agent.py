@@ -159,6 +159,17 @@ def test_a_volume_follows_its_agent_to_other_sockets_and_back(cluster, start_dev
     wait_until(lambda: cluster.lent_bytes() == 0, "its death is noticed")
 
 
+@pytest.mark.long
+@pytest.mark.xfail(raises=TimeoutError, reason="bug 2252: no record tells the agent of its earlier socket")
+def test_a_volume_follows_its_agent_to_another_socket_and_directory_at_once(cluster, start_device):
+    host = cluster[0]
+    start_device(host, 4 * MIB).fill()
+    host.socket = host.directory / "second.sock"
+    host.configure(socket=str(host.socket), disk_directory=str(host.directory / "ssd"))
+    host.start()
+    wait_until(lambda: host.status()["borrowers"], "it has rejoined", seconds=10)
+
+
 def test_the_secret_can_be_rotated_under_a_live_volume(cluster, start_device):
     device = start_device(cluster[0], 16 * MIB)
     data = device.fill()
