@@ -65,7 +65,8 @@ def run_script(commands, kernel, seconds, processors=1, settings=()):
     """The commands follow trial.sh, on a host whose swap is open to every cgroup."""
     lines = ["page_whole_host = true", 'unsaved_limit = "600M"', *settings]  # Emulated disks are slow.
     options = ["--lend", "600M", "--delay-us", "0", *(word for line in lines for word in ("--set", line))]
-    return run_in_vm(SCRIPT.read_text() + commands, map(shutil.which, REAL_BINARIES), seconds, kernel=kernel,
+    programs = map(shutil.which, ["flock", *REAL_BINARIES])
+    return run_in_vm(SCRIPT.read_text() + commands, programs, seconds, kernel=kernel,
                      modules=["ublk_drv"], memory="4G", processors=processors, cluster=options)
 
 

@@ -52,7 +52,7 @@ class Trial:
     def line(self, number):
         """Its call in trial.sh. The allowance is over twice what the job can need.
 
-        The agent does not take a cgroup whose allowance has no end for a container.
+        trial.sh keeps the agent from a cgroup whose allowance has no end.
         """
         limit = self.limit_mib * MIB
         if self.protected:
