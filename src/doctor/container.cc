@@ -22,7 +22,7 @@ Findings check_container(const Path& path) {
     return {failed(allowed.error().message, "")};
   }
   const uint64_t allowance = read_limit(path / kSwapMax);
-  const bool has_processes = !read_setting(path / "cgroup.procs").empty();
+  const bool has_processes = !cgroup->processes().empty();
   const bool is_opted_in =
       limits::read_label(path) || (cgroup->version() == 2 && allowance != 0 &&
                                    (allowance < Cgroup::kUnlimited || has_processes));

@@ -24,6 +24,10 @@ bool is_news(const inotify_event& event) {
          (event.len != 0 && std::ranges::count(kFiles, std::string_view(event.name)) != 0);
 }
 
+bool is_populated(const Path& cgroup) {
+  return read_file(cgroup / "cgroup.events").value_or("").starts_with("populated 1");
+}
+
 bool is_beneath(const Path& cgroup, const Path& top) {
   return !top.empty() && cgroup.native().starts_with((top / "").native());
 }
@@ -67,7 +71,8 @@ std::set<Path> Finder::search() {
   return found;
 }
 
-void Finder::search_beneath(const Path& parent, std::set<Path>& found) {
+bool Finder::search_beneath(const Path& parent, std::set<Path>& found) {
+  bool has_own_terms = false;
   std::error_code gone;
   for (std::filesystem::directory_iterator entry(parent, gone), end; entry != end;
        entry.increment(gone)) {
@@ -76,35 +81,40 @@ void Finder::search_beneath(const Path& parent, std::set<Path>& found) {
       continue;
     }
     watches_.insert(::inotify_add_watch(inotify_.get(), cgroup.c_str(), IN_CREATE | IN_MODIFY));
-    const uint64_t allowance = read_limit(cgroup / kSwapMax);
-    if (allowance == 0 || limits::read_label(cgroup)) {
-      continue;
-    }
-    if (is_container(cgroup, allowance)) {
-      found.insert(cgroup);
-    } else {
-      search_beneath(cgroup, found);
-    }
+    has_own_terms |= search_in(cgroup, found);
   }
+  return has_own_terms;
 }
 
-bool Finder::is_container(const Path& cgroup, uint64_t allowance) const {
-  const uint64_t limit = read_limit(cgroup / kMemoryMax);
-  if (cgroup.extension() == ".slice") {
-    return false;
+bool Finder::search_in(const Path& cgroup, std::set<Path>& found) {
+  const uint64_t allowance = read_limit(cgroup / kSwapMax);
+  if (allowance == 0 || limits::read_label(cgroup)) {
+    return true;
   }
-  if (allowance < Cgroup::kUnlimited) {
-    return std::min(limit, read_limit(cgroup / kMemoryHigh)) < Cgroup::kUnlimited;
+  const uint64_t limit = read_limit(cgroup / kMemoryMax);
+  const bool is_slice = cgroup.extension() == ".slice";
+  if (!is_slice && allowance < Cgroup::kUnlimited &&
+      std::min(limit, read_limit(cgroup / kMemoryHigh)) < Cgroup::kUnlimited) {
+    found.insert(cgroup);
+    return true;
   }
   // A claim is that of a `run` or an `attach`, which asks for itself.
-  if (limit == Cgroup::kUnlimited || cgroup == own_cgroup_ ||
-      read_setting(cgroup / "cgroup.procs").empty() || Cgroup::is_claimed(cgroup)) {
-    return false;
+  const bool may_be_container = !is_slice && limit < Cgroup::kUnlimited && cgroup != own_cgroup_ &&
+                                !is_beneath(own_cgroup_, cgroup) && !Cgroup::is_claimed(cgroup);
+  if (may_be_container && !read_setting(cgroup / "cgroup.procs").empty()) {
+    if (options_.total_multiple != 0 && is_beneath(cgroup, options_.attach_under)) {
+      (void)write_limit(cgroup / kSwapMax, default_allowance(limit, options_.total_multiple));
+    }
+    found.insert(cgroup);
+    return true;
   }
-  if (options_.total_multiple != 0 && is_beneath(cgroup, options_.attach_under)) {
-    (void)write_limit(cgroup / kSwapMax, default_allowance(limit, options_.total_multiple));
+  // A pod has a limit too, but so have the containers in it.
+  const bool holds_others = search_beneath(cgroup, found);
+  if (may_be_container && !holds_others &&
+      is_populated(cgroup)) {
+    found.insert(cgroup);
   }
-  return true;
+  return holds_others || limit < Cgroup::kUnlimited;
 }
 
 }  // namespace spillway::monitor

@@ -9,11 +9,13 @@ namespace spillway::monitor {
 
 // Finds the containers that have opted in by a swap allowance alone, on cgroup v2. Such a one is
 // the topmost cgroup, other than a slice, that has a limit and an allowance with an end. Where
-// the allowance has no end, which is the default, it must have processes of its own too.
+// the allowance has no end, which is the default, it must have processes of its own, or else some
+// beneath it and no cgroup there with a limit or a ban on swap.
 class Finder {
  public:
   struct Options {
-    // Beneath this, an allowance with no end is replaced by one with an end. Empty for nowhere.
+    // Beneath this, a container with processes of its own and an allowance with no end is given one
+    // with an end. Empty for nowhere.
     Path attach_under;
     uint32_t total_multiple = 0;
   };
@@ -30,8 +32,10 @@ class Finder {
   std::set<Path> search();
 
  private:
-  void search_beneath(const Path& parent, std::set<Path>& found);
-  bool is_container(const Path& cgroup, uint64_t allowance) const;
+  // These say whether any of those cgroups has a limit, a label or a ban on swap, or is a
+  // container.
+  bool search_beneath(const Path& parent, std::set<Path>& found);
+  bool search_in(const Path& cgroup, std::set<Path>& found);
 
   const Options options_;
   const Path root_;

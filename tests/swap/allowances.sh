@@ -79,6 +79,14 @@ container_with_unlimited_swap_is_watched() {
   await_margin
   spillway doctor --cgroup "$job" | grep "is opted in" || fail "the doctor does not say that it is paged"
   finish_checker checker 0
+  make_container 80M max
+  start_checker checker hold anonymous 1 in_cgroup job/init.scope unlimited
+  within 60 '[ "$(cat "$job/memory.high")" != max ]' || bug_shows "with its processes in an inner cgroup, it has no margin"
+  say "a pod is no container"
+  echo +memory >"$job/cgroup.subtree_control"
+  echo 64M >"$job/init.scope/memory.max"
+  await 'grep -q max "$job/memory.high" && ! grep -q max "$job/init.scope/memory.high"'
+  finish_checker checker 0
 }
 
 hot_file_gets_the_margin_once_the_allowance_is_used_up() {
