@@ -14,21 +14,18 @@ constexpr uint64_t kUnthrottledDivisor = 64;
 constexpr Duration kTimeToTryAgain = 300ms;
 // A container with less than this left of its allowance can only exchange pages.
 constexpr uint64_t kLeastUsefulAllowance = 2 * kMiB;
-// With less than this part of its hold left for pages that can leave, a margin is most of its room.
-constexpr uint64_t kLeastPageableDivisor = 16;
 
 }  // namespace
 
-bool StuckWatch::can_page_little(const Reading& reading, uint64_t hold) {
-  const Usage& usage = reading.usage;
-  const bool is_used_up = reading.charges.swap + kLeastUsefulAllowance > reading.allowance &&
-                          usage.writeback <= kLeastUsefulAllowance;
-  return is_used_up || minus_or_zero(usage.unevictable, usage.droppable + usage.sockets) >
-                           hold - hold / kLeastPageableDivisor;
+bool StuckWatch::has_used_up_allowance(const Reading& reading) {
+  return reading.charges.swap + kLeastUsefulAllowance > reading.allowance &&
+         reading.usage.writeback <= kLeastUsefulAllowance;
 }
 
+// One that has locked most of its memory can thrash there too. But while it can page the rest, only
+// the margin has it wait for those writes instead of being killed.
 Duration StuckWatch::follow_margin(const Reading& reading, bool was_throttled_again) {
-  const bool is_cramped = reading.has_margin && can_page_little(reading, reading.high);
+  const bool is_cramped = reading.has_margin && has_used_up_allowance(reading);
   if (!is_cramped || reading.now - last_reclaim_ > kTimeToTryAgain) {
     first_reclaim_ = last_reclaim_ = {};
   }

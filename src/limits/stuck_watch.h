@@ -9,8 +9,8 @@ namespace spillway::limits {
 
 // Tells a container that waits for slow swap from one that is stuck: it keeps asking for memory,
 // and none of its pages can leave, because it has used up its allowance, or they are locked, or may
-// not be swapped. Waiting does not help that one. Under a margin it is stuck as well if it gets
-// memory only by dropping the little that can still go, such as its code. It makes no system call.
+// not be swapped. Waiting does not help that one. Under a margin it is stuck as well if it has
+// no allowance left, and gets memory only by dropping its files. It makes no system call.
 class StuckWatch {
  public:
   struct Reading {
@@ -26,8 +26,7 @@ class StuckWatch {
   // For how long it has been stuck.
   Duration follow(const Reading& reading);
 
-  // Whether its allowance is used up, or what cannot be paged nearly fills `hold`.
-  static bool can_page_little(const Reading& reading, uint64_t hold);
+  static bool has_used_up_allowance(const Reading& reading);
 
   // Whether the kernel is holding it back, for whatever reason.
   bool is_held_back() const { return is_held_back_; }
@@ -40,7 +39,7 @@ class StuckWatch {
   uint64_t swapped_ = 0;  // When pages last moved.
   std::optional<Instant> first_refusal_;
   Instant last_refusal_{};
-  Instant first_reclaim_{};  // Of an unbroken run at its margin, while it could page little.
+  Instant first_reclaim_{};  // Of an unbroken run at its margin, with its allowance used up.
   Instant last_reclaim_{};
 };
 

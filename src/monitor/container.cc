@@ -151,7 +151,7 @@ void Container::judge_being_stuck(const HostState& host) {
                  room_in_swap + minus_or_zero(charges_.resident + usage_.swapped, usage_.needed));
     // A margin would only take the files that it is using from such a container.
     const bool is_cramped = cgroup_.version() == 2 && label_.resident == 0 &&
-                            limits::StuckWatch::can_page_little(reading, hold);
+                            limits::StuckWatch::has_used_up_allowance(reading);
     if (charges_.resident <= hold || (host.now - *stuck_at_ >= kHoldTriedAgainAfter &&
                                       charges_.resident < hold + may_leave && !is_cramped)) {
       stuck_at_.reset();

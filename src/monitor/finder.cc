@@ -110,8 +110,7 @@ bool Finder::search_in(const Path& cgroup, std::set<Path>& found) {
   }
   // A pod has a limit too, but so have the containers in it.
   const bool holds_others = search_beneath(cgroup, found);
-  if (may_be_container && !holds_others &&
-      is_populated(cgroup)) {
+  if (may_be_container && !holds_others && is_populated(cgroup)) {
     found.insert(cgroup);
   }
   return holds_others || limit < Cgroup::kUnlimited;

@@ -107,6 +107,24 @@ hot_file_gets_the_margin_once_the_allowance_is_used_up() {
   [ $again -le 12 ] || [ "$written" -gt $((3 * MIB)) ] || bug_shows "it read $again MiB of its 8 MiB again"
 }
 
+hot_file_fits_beside_locked_memory() {
+  head -c $((8 * MIB)) /dev/zero | tr '\0' x >/var/tmp/index
+  fallocate -l 114M /var/tmp/locked
+  sync
+  echo 1 >/proc/sys/vm/drop_caches
+  make_container 128M 256M
+  await_margin
+  in_cgroup job unlimited lock_file /var/tmp/locked /tmp/locked &
+  await '[ -e /tmp/locked ]'
+  start_job reader in_cgroup job unlimited sh -c 'exec near_the_total index 1 </var/tmp/index'
+  await '[ -e /tmp/reader/settled ] || [ -s /tmp/reader/status ]'
+  before=$(events memory.stat workingset_refault_file)
+  end_job reader
+  [ "$status" = 0 ] || fail "the reader ended with $status"
+  again=$((($(events memory.stat workingset_refault_file) - before) / 256))
+  [ $again -le 12 ] || bug_shows "it read $again MiB of its 8 MiB again"
+}
+
 # Node.js, for one, takes the lesser of memory.max and memory.high for its limit.
 program_reads_the_limit_that_its_owner_gave() {
   make_container 512M 512M

@@ -21,6 +21,7 @@ def bug(number, check):
     pytest.param("hot_file_gets_the_margin_once_the_allowance_is_used_up", marks=pytest.mark.long),
     bug(2015, "burst_within_half_of_the_allowance_lives"),
     bug(2016, "forked_reader_within_half_of_the_allowance_lives"),
+    bug(2020, "hot_file_fits_beside_locked_memory"),
     bug(2039, "program_reads_the_limit_that_its_owner_gave")])
 def test_a_container(check):
     commands = "".join((HERE / name).read_text() for name in ("scenes/common.sh", "allowances.sh"))

@@ -54,19 +54,18 @@ StuckWatch::Reading at_its_margin() {
   return reading;
 }
 
-TEST(StuckWatch, AContainerThatThrashesAtItsMarginIsStuckOnlyIfItCanPageLittle) {
+TEST(StuckWatch, AContainerThatThrashesAtItsMarginIsStuckOnlyWithNoAllowanceLeft) {
   EXPECT_EQ(stuck_after(2s, at_its_margin(), ask_again), 0s);
   StuckWatch::Reading used_up = at_its_margin();
   used_up.allowance = used_up.charges.swap;
   StuckWatch::Reading locked = at_its_margin();
   locked.usage.unevictable = kHigh - 6 * kMiB;
   locked.usage.writeback = kMiB;
-  for (StuckWatch::Reading reading : {used_up, locked}) {
-    EXPECT_GE(stuck_after(2s, reading, ask_again), 1800ms);
-    EXPECT_EQ(stuck_after(2s, reading, [](auto&) {}), 0s);
-    reading.has_margin = false;  // A resident size is its owner's wish, and `run` would kill.
-    EXPECT_EQ(stuck_after(2s, reading, ask_again), 0s);
-  }
+  EXPECT_EQ(stuck_after(2s, locked, ask_again), 0s);  // Bug 2266.
+  EXPECT_GE(stuck_after(2s, used_up, ask_again), 1800ms);
+  EXPECT_EQ(stuck_after(2s, used_up, [](auto&) {}), 0s);
+  used_up.has_margin = false;  // A resident size is its owner's wish, and `run` would kill.
+  EXPECT_EQ(stuck_after(2s, used_up, ask_again), 0s);
 }
 
 TEST(StuckWatch, AContainerThatKeepsAskingWhileNothingLeavesIsStuck) {
