@@ -141,6 +141,9 @@ Status Agent::start_lending() {
            std::ranges::count(roster_->terms().candidates, address, &Candidate::address) != 0;
   };
   config_.donor.answer_whose = [this](const WhoseQuestion& question) {
+    if (roster_ && question.lacks_report != 0) {
+      roster_->reaper().repeat_reports_of(question.volume);
+    }
     return roster_ ? roster_->answer_whose(question.id) : WhoseAnswer();
   };
   TRY_ASSIGN(donor_, Donor::start(system_->environment(), config_.donor));

@@ -83,6 +83,18 @@ void Reaper::spare(const Enrolment& living) {
   timer_->set_soon();
 }
 
+void Reaper::repeat_reports_of(const PublicKey& volume) {
+  std::erase_if(to_repeat_, [&](const auto& entry) {
+    const auto& [donor, dead] = entry.second;
+    const bool is_it = dead->report.death != Death::kKnown && dead->report.key == volume;
+    if (is_it) {
+      enqueue(donor, dead);
+      timer_->set_soon();
+    }
+    return is_it;
+  });
+}
+
 std::vector<SignedRelease> Reaper::sign_releases(const std::vector<VolumeId>& volumes) const {
   std::set<VolumeCredential> dead;
   for (const auto& [donor, backlog] : backlogs_) {

@@ -26,6 +26,8 @@ class Reaper {
                const std::vector<Address>& known);
   // Says no more of a volume with a state folder that has enrolled, whatever it was taken for.
   void spare(const Enrolment& living);
+  // A donor forgets a report when it restarts. Those that are to be repeated go out now.
+  void repeat_reports_of(const PublicKey& volume);
   // For an operator who knows that these volumes are dead: a release for each that it takes for
   // dead too. No other is signed, so that a mistaken id costs a living volume nothing.
   std::vector<SignedRelease> sign_releases(const std::vector<VolumeId>& volumes) const;

@@ -38,7 +38,7 @@ class Roster {
   bool lists(VolumeId volume) const;
   // For a donor that holds slabs of the volume, and does not hear it.
   WhoseAnswer answer_whose(VolumeId volume) const;
-  const Reaper& reaper() const { return reaper_; }
+  Reaper& reaper() { return reaper_; }
 
   // Calls `done`, later, with figures no older than this call, from all who answer promptly.
   void survey(Surveyed done);

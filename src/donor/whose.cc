@@ -47,7 +47,8 @@ void ask_whose(Ledger& ledger, PeerLinks& links, Tenant& tenant) {
   }
   tenant.next_whose_at = tenant.silence + gap_after(tenant.silence);
   const Address agent = tenant.agent_to_call();
-  const WhoseQuestion question{tenant.key, tenant.volume_id, own_address_for(tenant)};
+  const WhoseQuestion question{tenant.key, tenant.volume_id, own_address_for(tenant),
+                               static_cast<uint8_t>(tenant.rumour == Tenant::Rumour::kNone)};
   links.send_to_host_of(tenant, agent,
                         {{.kind = Kind::kWhose},
                          concatenate({bytes_of(question)}),

@@ -92,8 +92,9 @@ struct HolderHints {
 struct WhoseQuestion {
   PublicKey volume;
   VolumeId id;
-  Address holder;  // As the volume dials it.
-  std::array<std::byte, 6> unused{};
+  Address holder;            // As the volume dials it.
+  uint8_t lacks_report = 0;  // 1 if no witness has told the asker of the volume's death.
+  std::array<std::byte, 5> unused{};
 };
 
 // The body of its reply.
