@@ -10,4 +10,4 @@ Status: partly fixed. Found by: an independent check of the ways in.
 
 **Cost.** After a crash, requests still wait until io_uring is allowed again. Rings made in advance would last for one takeover only, since the next standby could make none. That was not built.
 
-**Test.** `the_server_stays_while_no_other_could_serve` in `tests/swap/ways_in.sh`. None shows what is left.
+**Test.** `the_server_stays_while_no_other_could_serve` in `tests/swap/ways_in.sh`. `a_standby_takes_over_without_io_uring` there shows what is left, and is expected to fail.

@@ -6,7 +6,7 @@ Status: fixed. Found by: an independent check of the fix of [bug 2018](bug-2018-
 
 **Cause.** Each found that its own pages fitted the slice, before the other had read any in.
 
-**Fix.** They take turns, by a lock on a file beside the agent's socket.
+**Fix.** They take turns, by a lock on a private folder beside the agent's socket.
 
 **Cost.** One that waits for silent donors holds up the others that have pages in swap.
 

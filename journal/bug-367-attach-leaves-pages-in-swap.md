@@ -19,4 +19,4 @@ With no warning: a file in a tmpfs that none of the container's processes sees.
 
 **A failed attempt.** To let nothing pass. `attach` then refused five times of five to let go of a busy job that had no such file: the counts showed 40 to 328 KiB.
 
-**Tests.** `attach_reads_small_files_in` in `tests/swap/ways_in.sh`, and `attach_leaves_no_file_in_swap` in `swap/test_known_gaps`.
+**Tests.** `attach_reads_small_files_in` in `tests/swap/ways_in.sh`, and `attach_leaves_no_file_in_swap` in `swap/test_known_gaps`. `attach_leaves_no_hidden_file_in_swap` shows what is left, and is expected to fail.

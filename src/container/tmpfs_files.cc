@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include <array>
 #include <set>
 
 #include "base/size.h"
@@ -14,6 +15,9 @@
 
 namespace spillway {
 namespace {
+
+// An overlay's file may be that of a tmpfs beneath it.
+constexpr std::array kTypesWithTmpfsFiles = {"tmpfs", "devtmpfs", "rootfs", "overlay"};
 
 // The kernel writes a space as \040.
 std::string without_octal_escapes(std::string text) {
@@ -26,7 +30,7 @@ std::string without_octal_escapes(std::string text) {
 struct Mount {
   std::string device;  // As in "0:25".
   Path place;
-  bool is_tmpfs = false;
+  std::string type;
 };
 
 Result<std::vector<Mount>> mounts_seen_by(pid_t thread) {
@@ -36,7 +40,7 @@ Result<std::vector<Mount>> mounts_seen_by(pid_t thread) {
     const std::vector<std::string_view> words = split(line, ' ');
     mounts.push_back({.device = std::string(words.at(2)),
                       .place = without_octal_escapes(std::string(words.at(4))),
-                      .is_tmpfs = line.find(" - tmpfs ") != std::string_view::npos});
+                      .type = std::string(split(line.substr(line.find(" - ")), ' ').at(1))});
   }
   return mounts;
 }
@@ -49,7 +53,7 @@ Result<std::vector<Path>> possible_open_tmpfs_files(pid_t thread) {
   for (const pid_t viewer : {thread, ::getpid()}) {
     TRY_ASSIGN(const std::vector<Mount> mounts, mounts_seen_by(viewer));
     for (const Mount& mount : mounts) {
-      if (!mount.is_tmpfs) {
+      if (std::ranges::count(kTypesWithTmpfsFiles, mount.type) == 0) {
         others.insert(mount.device);
       }
     }
@@ -68,7 +72,7 @@ Result<std::vector<Path>> tmpfs_mounts(pid_t thread) {
   TRY_ASSIGN(const std::vector<Mount> mounts, mounts_seen_by(thread));
   std::vector<Path> places;
   for (const Mount& mount : mounts) {
-    if (mount.is_tmpfs) {
+    if (mount.type == "tmpfs") {
       places.push_back(proc_path(thread, "root") / mount.place.relative_path());
     }
   }
@@ -86,7 +90,8 @@ Result<Fd> open_tmpfs_file(const Path& path) {
   if (::fstat(place->get(), &file) != 0 || ::fstatfs(place->get(), &system) != 0) {
     return errno_failure("examine {}", path.string());
   }
-  if (!S_ISREG(file.st_mode) || system.f_type != TMPFS_MAGIC) {
+  if (!S_ISREG(file.st_mode) ||
+      (system.f_type != TMPFS_MAGIC && system.f_type != OVERLAYFS_SUPER_MAGIC)) {
     return Fd();
   }
   return open_file(path_to(*place), O_RDONLY | O_NOATIME | O_NONBLOCK);

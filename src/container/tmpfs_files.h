@@ -16,7 +16,8 @@ Result<std::vector<Path>> possible_open_tmpfs_files(pid_t thread);
 // The paths under /proc of each tmpfs that the thread sees.
 Result<std::vector<Path>> tmpfs_mounts(pid_t thread);
 
-// Opens one to read. Gives no descriptor if the path leads to anything else, or to nothing.
+// Opens one to read, or an overlay's. Gives no descriptor if the path leads to anything else, or to
+// nothing.
 Result<Fd> open_tmpfs_file(const Path& path);
 
 Result<uint64_t> bytes_in_swap(const Fd& tmpfs_file);

@@ -65,9 +65,10 @@ uint64_t settled_bytes_in_swap(const limits::Meter& meter, uint64_t tolerated) {
   return meter.usage().swapped;
 }
 
-// Or two containers could count on the same room under a limit that they share.
+// Or two containers could count on the same room under a limit that they share. The lock is on
+// a folder that the agent has made, and that no other user can open.
 Result<Fd> await_turn_to_bring_pages_home(const Path& agent) {
-  TRY_ASSIGN(Fd lock, open_file(Path(agent) += ".letting-go", O_RDONLY | O_CREAT, 0600));
+  TRY_ASSIGN(Fd lock, open_file(enrolments_beside(agent), O_RDONLY | O_DIRECTORY));
   if (TEMP_FAILURE_RETRY(::flock(lock.get(), LOCK_EX)) != 0) {
     return errno_failure("wait for other containers to be let go");
   }
@@ -79,6 +80,7 @@ Status let_go(const Cgroup& cgroup, const Path& agent, const AttachRequest& requ
   TRY_ASSIGN(const limits::Meter meter, limits::Meter::open(cgroup));
   TRY_ASSIGN(const Fd turn,
              meter.charges().swap == 0 ? Fd() : await_turn_to_bring_pages_home(agent));
+  TRY(limits::check_pages_fit_own_limit(cgroup));
   TRY(limits::check_pages_fit_limits_around(cgroup.path()));
   TRY(ask_restarting_agent<Detached>(agent, DetachRequest{request.cgroup, request.cgroup_id}));
   Status home = swap_all_in(cgroup);

@@ -36,7 +36,7 @@ Excess excess_of(const Path& path, uint64_t returning_bytes) {
 }
 
 Status check_pages_fit(const std::vector<Path>& cgroups, uint64_t returning_bytes,
-                       uint64_t room_elsewhere = 0) {
+                       uint64_t room_elsewhere = 0, uint64_t most_in_all = UINT64_MAX) {
   std::vector<std::string> causes;
   uint64_t excess_bytes = 0;
   for (const Path& cgroup : cgroups) {
@@ -46,7 +46,7 @@ Status check_pages_fit(const std::vector<Path>& cgroups, uint64_t returning_byte
     }
   }
   // Twice, since more leaves than has to, and pages that come back keep their slots.
-  return 2 * excess_bytes <= room_elsewhere
+  return 2 * std::min(excess_bytes, most_in_all) <= room_elsewhere
              ? Status()
              : failure("{}; then try again", fmt::join(causes, "; "));
 }
@@ -60,15 +60,26 @@ uint64_t room_needed_by(const Cgroup& cgroup, const Usage& usage) {
          std::min(parts.locked, minus_or_zero(parts.files, parts.shared + parts.page_cache));
 }
 
-Status check_pages_fit_their_cgroups(uint64_t room_elsewhere) {
+Status check_pages_fit_their_cgroups(uint64_t room_elsewhere, uint64_t returning_bytes) {
   const auto keeps_its_limit = [](const Path& cgroup) {
     return !read_label(cgroup).value_or(Label()).is_job();
   };
-  return check_pages_fit(find_cgroups(keeps_its_limit), UINT64_MAX, room_elsewhere);
+  return check_pages_fit(find_cgroups(keeps_its_limit), UINT64_MAX, room_elsewhere,
+                         returning_bytes);
 }
 
 Status check_pages_fit_present_limits(uint64_t returning_bytes) {
   return check_pages_fit(find_cgroups([](const Path&) { return true; }), returning_bytes);
+}
+
+Status check_pages_fit_own_limit(const Cgroup& cgroup) {
+  TRY_ASSIGN(const Meter meter, Meter::open(cgroup));
+  const uint64_t needed = room_needed_by(cgroup, meter.usage());
+  if (const uint64_t limit = cgroup.limit().value_or(Cgroup::kUnlimited); needed > limit) {
+    return failure("it uses {}, which does not fit in its limit of {}; raise that first",
+                   format_size(needed), format_size(limit));
+  }
+  return {};
 }
 
 Status check_pages_fit_limits_around(const Path& cgroup) {

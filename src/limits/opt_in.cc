@@ -78,12 +78,7 @@ Status opt_out(const Cgroup& cgroup) {
   if (!label) {
     return {};
   }
-  TRY_ASSIGN(const Meter meter, Meter::open(cgroup));
-  const uint64_t needed = room_needed_by(cgroup, meter.usage());
-  if (const uint64_t limit = cgroup.limit().value_or(Cgroup::kUnlimited); needed > limit) {
-    return failure("it uses {}, which does not fit in its limit of {}; raise that first",
-                   format_size(needed), format_size(limit));
-  }
+  TRY(check_pages_fit_own_limit(cgroup));
   drop_margin(folder);
   for (const auto& [file, value] : label->original) {
     (void)write_file(folder / file, value);

@@ -102,9 +102,11 @@ Status empty_areas(const Devices& devices, Stranded stranded) {
     (void)ensure_server(devices);  // Nobody else can, while we hold the folder's lock.
     return check_pages_fit_the_host(nodes, stranded);
   };
-  // A device that has no server holds its requests back, and does not count them.
+  // A device that has no server holds its requests back, and does not count them. Nor does one
+  // whose `iostats` somebody has turned off.
   const auto is_awaited = [&] {
-    return folder::has(folder::kFailure) || std::ranges::any_of(nodes, has_requests_under_way);
+    return folder::has(folder::kFailure) || folder::has(folder::kUnreachable) ||
+           std::ranges::any_of(nodes, has_requests_under_way);
   };
   const auto wait = [&] { return swap_off.wait(kSwapOffPatience, is_awaited, meanwhile); };
   Status home = wait();
@@ -146,7 +148,8 @@ Status check_pages_can_come_home(const Devices& devices, Stranded stranded) {
   if (stranded == Stranded::kKeep && occupancy_of(nodes).used != 0) {
     TRY(await_pages_within_reach());
   }
-  TRY(limits::check_pages_fit_their_cgroups(occupancy_of(nodes).free_elsewhere));
+  const Occupancy areas = occupancy_of(nodes);
+  TRY(limits::check_pages_fit_their_cgroups(areas.free_elsewhere, areas.used));
   return check_pages_fit_the_host(nodes, stranded);
 }
 

@@ -73,9 +73,22 @@ a_waiting_process_holds_no_command_up() {
   await "[ -e /tmp/locked ]"
 }
 
-# Bug 1080.
+# Bug 2280.
+a_file_on_an_overlay_is_in_use() {
+  mkdir /dev/shm/upper /dev/shm/work /tmp/lower /tmp/merged
+  mount -t overlay overlay -o lowerdir=/tmp/lower,upperdir=/dev/shm/upper,workdir=/dev/shm/work /tmp/merged
+  paged dd if=/dev/urandom of=/tmp/merged/left bs=1M count=24
+  sleep 1000 </tmp/merged/left &
+  reader=$!
+  kill_hosts host1 host2 host3
+  spares_the_reader swap off --force-if-unused
+  start_hosts host1 host2 host3
+}
+
+# Bugs 1080 and 2281.
 pages_that_nobody_has_are_given_up() {
   leave_a_file_in_swap
+  echo 0 | tee /sys/block/ublkb*/queue/iostats
   kill_hosts host1 host2 host3
   expect_areas_removed_by spillway swap off --force-if-unused
 }

@@ -7,10 +7,10 @@ from swap.guests import HERE, run_checks
 pytestmark = pytest.mark.guest
 
 
-def check(scenes, delay_us=0, settings=""):
+def check(scenes, delay_us=0, settings="", **options):
     cluster = ["--delay-us", delay_us, "--set", f'engine = "swap"\ndisk_limit = 0\n{settings}']
     return run_checks("server_faults.sh", (HERE / "giving_up.sh").read_text() + scenes, "6.12", ["ublk"],
-                      cluster=cluster, processors=2)
+                      cluster=cluster, processors=2, **options)
 
 
 def test_slow_reads_of_shared_pages_are_no_standstill():
@@ -31,3 +31,7 @@ def test_swap_off_waits_for_an_area_that_a_killed_command_is_turning_on():
 
 def test_cluster_down_refuses_beside_a_process_that_cannot_be_examined():
     assert check("a_waiting_process_holds_no_command_up") == 0
+
+
+def test_a_file_that_is_open_through_an_overlay_is_not_given_up():
+    assert check("a_file_on_an_overlay_is_in_use", modules=["overlay"]) == 0

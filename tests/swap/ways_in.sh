@@ -180,6 +180,73 @@ a_small_area_is_no_room() {
   ends_with 0
 }
 
+# Bug 2283. Its pages went there while Spillway's swap was off.
+pages_in_the_hosts_own_swap_stay() {
+  say "pages in the host's own swap"
+  spillway swap off
+  dd if=/dev/zero of=/var/tmp/own bs=1M count=64 && chmod 600 /var/tmp/own && mkswap /var/tmp/own
+  swapon /var/tmp/own
+  cgroup=$top/stranger
+  start_puppet in_cgroup stranger 96
+  perform "grow 48"
+  page_out_and_limit "$cgroup" 24
+  spillway run --memory 64M -- true
+  spillway swap off || fail "it has refused"
+  ends_with 0
+}
+
+# Bug 2284.
+attach_needs_to_write_no_file() {
+  say "a socket in a folder that is read-only"
+  mkdir /tmp/socket
+  mount -o bind /var/tmp/host /tmp/socket
+  mount -o remount,bind,ro /tmp/socket
+  cgroup=$top/sidecar
+  start_puppet in_cgroup sidecar 96
+  start_attach --agent /tmp/socket/agent.sock
+  perform "grow 8"
+  await 'echo 8M >"$cgroup/memory.reclaim"; [ "$(cat "$cgroup/memory.swap.current")" -gt $MIB ]'
+  kill "$attach"
+  await "grep -q 'let go\|letting go' /tmp/log"
+  grep "letting go" /tmp/log || fail "attach says $(cat /tmp/log)"
+  ends_with 0
+}
+
+end_as_known() {
+  echo "script ended with status 3"
+  reboot -n -f
+}
+
+# What is left of bug 367. None of the container's processes sees the tmpfs.
+attach_leaves_no_hidden_file_in_swap() {
+  mkdir /tmp/hidden
+  mount -t tmpfs tmpfs /tmp/hidden
+  cgroup=$top/hiding
+  start_puppet in_cgroup hiding 96 sh -c 'head -c 131072 /dev/urandom >/tmp/hidden/file && exec "$0"'
+  exec 7</tmp/hidden/file
+  umount -l /tmp/hidden
+  start_attach
+  await 'echo 16M >"$cgroup/memory.reclaim"; [ "$(grep -c -x -E "(shmem|swapcached) 0" "$cgroup/memory.stat")" = 2 ]'
+  kill "$attach"
+  wait "$attach"
+  signal_server STOP
+  (md5sum <&7 && touch /tmp/read) &
+  sleep 20
+  [ -e /tmp/read ] || end_as_known
+  signal_server CONT
+}
+
+# What is left of bug 2129.
+a_standby_takes_over_without_io_uring() {
+  start_checker job hold anonymous 24 spillway run --memory 16M --
+  echo 2 >/proc/sys/kernel/io_uring_disabled
+  signal_server KILL
+  touch /tmp/job/stop
+  await "[ -s /tmp/job/status ] || grep -q 'cannot serve the swap.*io_uring' /var/tmp/host/agent.log"
+  [ -s /tmp/job/status ] || end_as_known
+  finish_checker job 0
+}
+
 # restart_with_socket NAME
 restart_with_socket() {
   agent=$(cat /var/tmp/host/agent.pid)
