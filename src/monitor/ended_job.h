@@ -15,8 +15,10 @@ class EndedJob {
   // Call it now and then, until it returns true: the cgroup has then been removed. A passing thread
   // does the reclaiming, and only if `may_reclaim`.
   bool clear_up(const Cgroup& cgroup, bool may_reclaim);
+  bool is_reclaiming() const { return *is_reclaiming_; }
 
  private:
+  int reclaims_of_files_ = 0;
   const std::shared_ptr<std::atomic<bool>> is_reclaiming_ =
       std::make_shared<std::atomic<bool>>(false);
 };
