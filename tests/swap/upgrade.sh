@@ -13,14 +13,21 @@ leave_as_it_did() {
   start_checker "${1#*/}" hold anonymous 80 in_cgroup "$1" unlimited
 }
 
+# It stops answering before it lets go of its pid file, and until then the next cannot start.
+stop_agent() {
+  local agent
+  agent=$(cat /var/tmp/host/agent.pid)
+  kill -TERM "$agent"
+  await "! kill -0 $agent"
+}
+
 is_limited_to() { [ "$(cat "$top/$1/memory.max")" = $(($2 * MIB)) ]; }
 
 mkdir "$top/jobs" "$top/pod"
 echo +memory | tee "$top/jobs/cgroup.subtree_control" >"$top/pod/cgroup.subtree_control"
 start_lone_host "attach_under = \"$top/jobs\"
 metrics = \"127.0.0.1:7461\""
-signal_agent TERM
-await "! spillway status >/dev/null"
+stop_agent
 
 setfattr -n trusted.spillway.fence -v "$SPILLWAY_AGENT" "$top"
 in_closed_cgroup stranger unlimited true
@@ -48,8 +55,7 @@ for page in metrics status; do
   await "wget -q -O /tmp/page http://127.0.0.1:7461/$page && grep -q 'name[=\":]*container\"' /tmp/page"
   ! grep a/b/ /tmp/page || fail "strangers can read the pod's name in /$page"
 done
-signal_agent TERM
-await "! spillway status >/dev/null"
+stop_agent
 echo "metrics_show_pods = true" >>/var/tmp/host/agent.toml
 start_agent
 await "wget -q -O - http://127.0.0.1:7461/metrics | grep -q 'namespace=\"a\",pod=\"b\",container=\"container\"'"
