@@ -14,4 +14,7 @@ To give the slabs up when the donor refuses connections was considered. But so d
 **Tried: keeping no last slabs,** since a volume can now make them anew. Writes then go on in the expected failure, but all 48 cases of `Recoding` fail: one pause brings bug 842 back. It was not kept.
 A donor that is dead cannot be told from one that is paused, so one of the two has to wait, and this one ends when the donor returns.
 
+**It also shows with no death.** After many reclaims, with neither reserve nor local disk, the copies that stand in for a 4+2 code can fill four donors of six, while one is empty. Nothing hands copies on from full donors, so writes wait for good.
+`FullDisks.NoPageIsLostWhenSlabsComeAndGoUnderLoad` meets that with 3 of the seeds 1 to 80, and with its own since [bug 2181's fix](bug-2181-a-witnessed-copy-was-taken-on-trust.md) changed the timing. It excuses only that write.
+
 **Test.** `test_writes_go_on_in_the_last_slabs_after_a_donors_death`, whose case with a fuller stripe is expected to fail, and `LastSlabs` in `recoding_test.cc`.

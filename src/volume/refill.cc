@@ -20,6 +20,12 @@ constexpr size_t kMostUnwitnessed = 16;
 // since all may be busy.
 constexpr Duration kTimePerSlab = 2s;
 
+// An heir that doubts everything has far more likely lost its witness than found it wholly wrong,
+// and one part is enough to tell which.
+Doubts disputes_among(const Doubts& doubts) {
+  return doubts.parts == Doubts::everything().parts ? Doubts{{1}} : doubts;
+}
+
 }  // namespace
 
 MemberMask Refill::sources_of(const Stripe& stripe, uint64_t slab_size) {
@@ -167,7 +173,7 @@ void Refill::order() {
       return refill->enter(outcome == Outcome::kNoRoom ? Stage::kRefused : Stage::kFailed);
     }
     refill->doubts_ = refill->has_witness() ? *doubts : Doubts::everything();
-    refill->disputed_ = refill->has_witness() ? *doubts : Doubts();
+    refill->disputed_ = refill->has_witness() ? disputes_among(*doubts) : Doubts();
     refill->copied_at_ = refill->context_.now();
     refill->enter(refill->has_witness() ? Stage::kConfirming : Stage::kChecking);
   };

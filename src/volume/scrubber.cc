@@ -19,6 +19,7 @@ constexpr Duration kShortestSampleGap = 2ms;
 // However many volumes share a slow link or disk, they leave most of it to other work.
 constexpr int kRestMultiple = 50;  // Of the time that the last sample took.
 constexpr Duration kShortestPass = 10min;
+constexpr uint64_t kDisputesRateDivisor = 16;  // Of `repair_rate`.
 
 }  // namespace
 
@@ -44,7 +45,9 @@ void Scrubber::step() {
   if (std::exchange(context_.disk_is_suspect, false) && sample_local_disk()) {
     return;
   }
-  if (sample_disputed_rows()) {
+  if (now < next_dispute_at_) {
+    context_.wake_by(next_dispute_at_);
+  } else if (sample_disputed_rows()) {
     return;
   }
   if (now >= next_sample_at_) {
@@ -80,6 +83,10 @@ bool Scrubber::sample_disputed_rows() {
       if (stripe->record().is_live(row) &&
           disputed_.touch(layout_.extent_of(row), context_.options.slab_size)) {
         sample_.emplace(context_, layout_, *stripe, row, kRowsPerSample);
+        const VolumeOptions& options = context_.options;
+        const uint64_t bytes = kRowsPerSample * options.page_size * stripe->shape().width();
+        next_dispute_at_ = context_.now() + Duration(1s) * bytes * kDisputesRateDivisor /
+                                                std::max<uint64_t>(options.repair_rate, 1);
         return true;
       }
     }

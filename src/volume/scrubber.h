@@ -8,8 +8,8 @@ namespace spillway {
 
 // Reads every copy of every page, slowly and over and over, so that damage is found and repaired
 // while the other copies are still there. It leaves alone the stripes that are not sound.
-// Once local disk has failed a request, it tries the other slabs there without delay. So it does
-// with the rows in which a repair has found two members to differ.
+// Once local disk has failed a request, it tries the other slabs there without delay. The rows in
+// which a repair has found two members to differ come next, at a small part of the repair's rate.
 class Scrubber {
  public:
   Scrubber(Context& context, Layout& layout, Sealer& sealer, ErasureCode& code)
@@ -33,6 +33,7 @@ class Scrubber {
   std::optional<StripeKey> disputed_stripe_;
   Doubts disputed_;  // In that stripe.
   uint32_t disputed_cursor_ = 0;
+  Instant next_dispute_at_{};
   Instant next_sample_at_ = Instant::max();  // While the volume is empty.
   Instant next_pass_at_{};
   std::optional<RowSample> sample_;

@@ -16,12 +16,12 @@ from harness.checks import assert_same
 class Enemy(wire.FakeDonor):
     """Takes a host's place, claims to be the emptiest donor of all, and keeps nothing."""
 
-    def __init__(self, host, secret, pause=0, made_up_slabs=0):
+    def __init__(self, host, secret, pause=0, made_up_slabs=0, first_slab=2**31):
         address = wire.address_of(host.status()["listen"])
         with socket.create_connection(address) as genuine:
             self._greeting = wire.Line(genuine).take(12)
         self._secret, self._pause = secret, pause
-        self._slabs = range(2**31, 2**31 + made_up_slabs)  # A volume releases none that is just ahead of its counter.
+        self._slabs = range(first_slab, first_slab + made_up_slabs)  # A volume releases none that is just ahead of its counter.
         self.tokens = set()
         self.written = b""
         super().__init__(host, self._serve)
@@ -89,3 +89,12 @@ def test_it_cannot_hold_a_volume_up_by_answering_slowly(cleanup, cluster, secret
     assert time.monotonic() - start < 60
     assert "leaves requests unanswered" in wait_until(device.log.read_text, "it has logged")
     assert_same(device.read(), data)
+
+
+def test_slabs_that_it_makes_up_ahead_of_the_volumes_counter_cost_no_page(cleanup, cluster, secret, start_device):
+    cleanup.enter_context(contextlib.closing(Enemy(cluster[2], secret, made_up_slabs=3000, first_slab=1000)))
+    device = start_device(cluster[0], MIB)
+    data = device.fill()
+    wait_until(lambda: "newer than its records" in device.log.read_text(), "it has logged")
+    assert_same(device.read(), data)
+    assert device.log.read_text().count("newer than its records") == 1

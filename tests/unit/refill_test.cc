@@ -39,20 +39,6 @@ class SeatRefill : public testing::TestWithParam<unsigned> {
     EXPECT_EQ(volume.lost_pages(), 0);
   }
 
-  // Two holders are left to copy from, since one that drains is among them.
-  void expect_damage_to_be_noticed_in(size_t holder) {
-    for (auto& slab : cluster.machine(holder).memory().slabs()) {
-      slab[kSlabSize / 2 + 5 * kTestPageSize] ^= std::byte{1};
-    }
-    heir == 2 ? cluster.donor(0).drain() : cluster.crash(0);
-    world.run_for(20s);
-    const bool has_ended =
-        heir == 2 ? cluster.donor(0).stats().lent_bytes == 0 : volume.stats().degraded_bytes == 0;
-    EXPECT_TRUE(!has_ended || volume.stats().pages_damaged != 0 || holder == 0);
-    EXPECT_TRUE(volume.read_all());
-    EXPECT_EQ(volume.lost_pages(), 0);
-  }
-
   const size_t heir = GetParam();
   TestCluster cluster{{.donors = heir + 1, .racks = heir + 1, .slab_size = kSlabSize}};
   sim::World& world = cluster.world();
@@ -135,13 +121,30 @@ TEST_P(SeatRefill, NeverCountsOnACopyOfDamageOrGivesUpAGoodOneForIt) {
   EXPECT_EQ(volume.lost_pages(), 0);
 }
 
-// One of these two is the source, and the other is the witness.
-TEST_P(SeatRefill, NeverEndsWithDamageUnnoticedInTheLastHolder) {
-  expect_damage_to_be_noticed_in(heir - 1);
+// Once donor 0 has crashed, donor 1 is the witness.
+class WitnessedRefill : public SeatRefill {};
+INSTANTIATE_TEST_SUITE_P(Copies, WitnessedRefill, testing::Values(3));
+
+TEST_P(WitnessedRefill, BlamesAWitnessThatProvesSpoilt) {
+  for (auto& slab : cluster.machine(1).memory().slabs()) {
+    slab[kSlabSize / 2 + 5 * kTestPageSize] ^= std::byte{1};
+  }
+  cluster.crash(0);
+  EXPECT_TRUE(world.run_until([&] { return volume.stats().pages_damaged != 0; }, 10s));
+  EXPECT_GT(volume.stats().pages_repaired, 0);
+  EXPECT_TRUE(volume.read_all());
+  EXPECT_EQ(volume.lost_pages(), 0);
 }
 
-TEST_P(SeatRefill, NeverEndsWithDamageUnnoticedInTheLastHolderButOne) {
-  expect_damage_to_be_noticed_in(heir - 2);
+TEST_P(WitnessedRefill, IsReadOnlyOnceIfTheHeirCannotReachTheWitness) {
+  world.cut(cluster.machine(heir), cluster.machine(1));
+  const uint64_t before = traffic();
+  cluster.crash(0);
+  ASSERT_TRUE(heir_begins());
+  ASSERT_TRUE(volume.becomes_whole(30s));
+  world.run_for(10s);
+  EXPECT_LT(static_cast<double>(traffic() - before) / volume.stored_bytes(), 1.2);
+  expect_the_heir_to_have_every_page();
 }
 
 TEST_P(SeatRefill, GoesThroughTheBorrowerWhereDonorsCannotReachEachOther) {

@@ -198,11 +198,18 @@ TEST_P(FullDisks, NoPageIsLostWhenSlabsComeAndGoUnderLoad) {
     }
   }
   world.run_for(10s);
-  const bool awaits_room_for_good = have_copies_filled_the_pool();
-  volume.machine().disk().limit = awaits_room_for_good ? kGiB : 0;
-  expect_recovery(awaits_room_for_good ? 10s : 0s);
-  if (awaits_room_for_good && !HasFailure()) {
-    GTEST_SKIP() << "bug 1012: copies have filled the pool, so writes waited for local disk";
+  EXPECT_EQ(volume.stats().degraded_bytes, 0);
+  EXPECT_EQ(cluster.parked_bytes(), 0);
+  const bool has_written = volume.write(CheckedVolume::range(0, kMaxBatchPages / 2), 1s);
+  if (!has_written) {  // An expected failure. The waiting pages can be checked only once it ends.
+    ASSERT_TRUE(have_copies_filled_the_pool());
+    volume.machine().disk().limit = kGiB;
+    EXPECT_TRUE(volume.settle());
+  }
+  EXPECT_TRUE(volume.read_all());
+  EXPECT_EQ(volume.stats().pages_damaged, 0);
+  if (!has_written && !HasFailure()) {
+    GTEST_SKIP() << "bug 1012: copies have filled the pool, so a write waits";
   }
 }
 
