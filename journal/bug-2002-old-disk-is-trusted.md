@@ -22,7 +22,7 @@ What is not proved is saved again, or torn if it is parked. The same mechanism m
 - A header that could not be read at one start left two places with one label, and a later start took either. It now takes the one with the record's stamp, or the later.
 - An agent that was started from another path left the first one's memory behind, and a return to the first path took it for current. An agent that lends a torn slab again now counts a takeover in the stamp, and memory from before that is dropped.
 
-**Cost.** One write of 4 KiB for each slab and second in which it is saved, one at a time. A stop takes up to half a second longer.
+**Cost.** One write of 4 KiB for each slab and second in which it is saved. A stop takes up to half a second longer.
 After a kill, the blocks of about the last second are saved again, and a slab that was written and parked in that second is torn.
 The first start after the upgrade saves all lent memory again, and has parked slabs checked. A reclaim is late if it needs what has yet to be saved.
 

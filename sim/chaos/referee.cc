@@ -31,6 +31,7 @@ void Referee::note_destroyed(const Host& host) {
 void Referee::note_restarted(const Host& host, bool on_another_disk) {
   reclaims_.remove_if([&](const Reclaim& reclaim) { return &reclaim.host == &host; });
   hosts_[host.index].late_target.reset();
+  hosts_[host.index].has_restarted = true;
   note_trouble(host);  // Its leases begin anew.
   const DonorStats stats = host.donor->stats();
   if (on_another_disk && stats.parked_bytes + stats.retained_bytes != 0) {
@@ -73,7 +74,7 @@ void Referee::note_recovered() {
 void Referee::reclaim(Host& host, uint64_t bytes) {
   const uint64_t used = host.machine.memory().used();
   const auto entry = reclaims_.insert(reclaims_.end(), {host, now(), minus_or_zero(used, bytes)});
-  entry->follows_restart = host.machine.memory().outlasts_process &&
+  entry->follows_restart = hosts_[host.index].has_restarted &&
                            host.donor->stats().unsaved_bytes > host.options.unsaved_limit;
   host.donor->reclaim(bytes, [this, entry](const ReclaimReport& report) {
     finish(*entry, report);

@@ -63,6 +63,7 @@ class Referee {
     Instant thawed_at{};
     std::optional<uint64_t> late_target;  // Of a reclaim whose memory is not all back yet.
     Instant late_since{};
+    bool has_restarted = false;         // Beside its memory.
     bool is_late_for_its_disk = false;  // Or else only because it was frozen.
   };
   struct Reclaim {

@@ -186,6 +186,9 @@ void Ledger::release(Slab& slab) {
   if (slab.disk) {
     slab.disk->erase();
   }
+  if (slab.copied_place) {
+    slab.copied_place->erase();
+  }
   stop_parking(slab);
   saver_.forget(slab);
   stamper_.forget(slab);

@@ -35,6 +35,15 @@ void erase_places(std::vector<KeptSlab>& places) {
   }
 }
 
+void keep_copied_place(Slab& slab, std::vector<KeptSlab>& places) {
+  const auto is_present = [](const KeptSlab& one) { return !one.slab->is_retired(); };
+  if (slab.disk->is_retired() && std::ranges::any_of(places, is_present)) {
+    slab.copied_place = take_best(places, [&](const KeptSlab& one) {
+                          return std::pair(is_present(one), one.stamp);
+                        }).slab;
+  }
+}
+
 bool is_proved(const SlabRecord& record, const KeptSlab& place) {
   return record.proof && record.proof->accepts(place.stamp);
 }
@@ -166,6 +175,7 @@ void Ledger::restore_parked(SlabRecord record, KeptRecord kept, std::vector<Kept
   Slab& slab = add_kept(record.label, record.size, nullptr, std::move(place.slab));
   take_record(slab, std::move(record), std::move(kept.record), place.stamp);
   slab.standing = is_known && slab.proof.changed == 0 ? Standing::kParked : Standing::kTorn;
+  keep_copied_place(slab, places);
 }
 
 // Nobody knows whether it is current: a volume counts on it for nothing, and checks each page.
@@ -177,6 +187,7 @@ void Ledger::restore_torn(std::vector<KeptSlab>& places) {
   slab.standing = Standing::kTorn;
   slab.header.clock = kLostClock;
   slab.proof = {place.stamp, place.stamp};
+  keep_copied_place(slab, places);
   if (auto record = new_record()) {
     slab.record = *std::move(record);
   }

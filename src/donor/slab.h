@@ -42,6 +42,10 @@ struct Slab {
 
   std::shared_ptr<void> while_in_memory = std::make_shared<bool>();
 
+  // Only if `disk` is in an earlier directory: what was copied of it to the present one. It is not
+  // known to be whole, but is all that the next donor finds if that directory has gone.
+  std::unique_ptr<DiskSlab> copied_place;
+
   // For the Stamper.
   DiskProof proof;
   std::optional<BlockMask> changed_since_stamping;  // While a stamp is on its way.

@@ -7,6 +7,9 @@ namespace {
 
 // A stamp costs the disk a write. A kill costs the next donor the saves of about this long.
 constexpr Duration kStampDelay = 1s;
+constexpr Duration kLateStamp = 250ms;
+// More than there are saves under way, since each of those may call for one.
+constexpr size_t kMaxLateStampsUnderWay = 64;
 
 // Without a record nobody will compare the stamp, but gathered pages must still be found.
 bool wants_stamp(const Slab& slab) {
@@ -40,10 +43,14 @@ void Stamper::note_save(Slab& slab) {
   }
 }
 
-// One at a time, so that stamps take little of a busy disk.
+// One at a time, so that stamps take little of a busy disk, unless they fall behind.
 void Stamper::start_what_is_due() {
-  while (!queue_.empty() && (under_way_ == 0 || is_hurried_)) {
+  while (!queue_.empty()) {
     Slab& slab = *queue_.front();
+    const bool is_late = slab.stamp_due_at < clock_.now() - kLateStamp;
+    if (!is_hurried_ && under_way_ >= (is_late ? kMaxLateStampsUnderWay : 1)) {
+      return;
+    }
     if (!is_hurried_ && slab.stamp_due_at > clock_.now()) {
       return timer_->set(slab.stamp_due_at.value_or(Instant()));
     }

@@ -148,6 +148,26 @@ def test_a_copy_with_the_latest_stamps_is_not_believed(pool, slabs):
     assert_holds_alone(device, other, data)
 
 
+@pytest.mark.parametrize("records", ["kept", "lost"])
+def test_a_copy_of_parked_slabs_is_kept_for_when_the_original_has_gone(pool, records):
+    device, donor, other = pool
+    data = device.fill()
+    device.process.send_signal(signal.SIGSTOP)
+    park_all(donor)
+    wait_until(lambda: has_stamped_all(donor), "the disk has a stamp for every write")
+    hand_over(donor)
+    if records == "lost":
+        donor.lose_memory()
+    copy_disk(donor, "copy")
+    donor.configure(disk_directory="copy")
+    donor.start()
+    wait_until(lambda: "earlier folder" in donor.log.read_text(), "it has chosen the original")
+    hand_over(donor)
+    shutil.rmtree(next(donor.directory.glob("disk/slabs-*")))
+    donor.start()
+    assert_holds_alone(device, other, data)
+
+
 def test_an_agent_that_has_left_a_hung_disk_serves_its_slabs(pool):
     device, donor, other = pool
     data = device.fill()

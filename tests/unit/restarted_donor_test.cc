@@ -187,6 +187,32 @@ TEST(RestartedDonorWithRoomElsewhere, CarriesOutADrainThatCameWhileItReadItsDisk
       cluster.world().run_until([&] { return cluster.machine(donor).memory().used() == 0; }, 10s));
 }
 
+TEST(Stamps, KeepUpWithManySlabsOnADiskThatIsAlwaysBusy) {
+  sim::World world(1);
+  sim::Machine machine(world, 1);
+  machine.memory().outlasts_process = true;
+  machine.disk().rate = 50 * kTestSlabSize;
+  Ledger ledger(machine.environment(), {.slab_size = kTestSlabSize, .offer = kGiB}, [] {});
+  Tenant& tenant = ledger.tenant({});
+  const auto other = *machine.disk().allocate(kTestSlabSize);
+  const Buffer memory(kTestSlabSize);
+  const std::array whole{Extent{0, kTestSlabSize}};
+  const std::function<void(Status)> save_again = [&](const Status&) {
+    other->save(whole, memory.bytes(), save_again);
+  };
+  for (int saves = 0; saves < 16; ++saves) {
+    save_again({});
+  }
+  for (uint32_t id = 1; id <= 200; ++id) {
+    ASSERT_EQ(ledger.lease(tenant, SlabId{id}, {kTestSlabSize}, /*for_repair=*/false),
+              Outcome::kOk);
+    ledger.stamper().note_change(*tenant.find(SlabId{id}), 1);
+    ledger.stamper().note_save(*tenant.find(SlabId{id}));
+  }
+  world.run_for(4s);
+  EXPECT_TRUE(ledger.stamper().is_idle());
+}
+
 // One slab, whose first page has been written and saved.
 class KeptSlabRecord : public testing::Test {
  protected:

@@ -127,6 +127,25 @@ TEST_F(UnsavedLimit, IsLeftByAVolumeThatKeepsRewritingIfOtherDisksAreQuicker) {
   EXPECT_TRUE(volume_.read_all());
 }
 
+TEST_F(UnsavedLimit, IsLeftAtOnceWhenQuickerDisksGetRoom) {
+  ASSERT_TRUE(volume_.write(all_pages(), 1min));
+  disk(2).rate = disk(3).rate = kGiB;
+  offer_elsewhere(kGiB);
+  const uint64_t before = stats().written_bytes;
+  for (uint32_t first = 0; first < kPages; first += kTestSlabPages) {
+    volume_.discard(CheckedVolume::range(first, kTestSlabPages / 2));
+  }
+  for (uint32_t first = 0; first < kPages; first += kTestSlabPages) {
+    ASSERT_TRUE(volume_.write(CheckedVolume::range(first, kTestSlabPages / 2)));
+  }
+  const uint64_t written = stats().written_bytes - before;
+  ASSERT_TRUE(volume_.read_all());
+  ASSERT_LT(written, 6 * kTestSlabSize);
+  if (written >= 5 * kTestSlabSize) {
+    GTEST_SKIP() << "bug 2211: it leaves up to half a second later";
+  }
+}
+
 TEST_F(UnsavedLimit, DoesNotMakeAVolumeLeaseMoreIfAllDisksAreSlow) {
   for (int round = 0; round < 3; ++round) {
     ASSERT_TRUE(volume_.write(CheckedVolume::range(0, kPages / 2), 1min));
