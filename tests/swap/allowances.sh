@@ -104,7 +104,8 @@ hot_file_gets_the_margin_once_the_allowance_is_used_up() {
   again=$((($(events memory.stat workingset_refault_file) - before) / 256))
   [ "$high" = max ] || bug_shows "it keeps its margin, and read $again MiB of its 8 MiB again"
   # It has 4 MiB to spare. More than that can be written and still resident as the allowance fills: bug 2015.
-  [ $again -le 12 ] || [ "$written" -gt $((3 * MIB)) ] || bug_shows "it read $again MiB of its 8 MiB again"
+  [ $again -le 12 ] || [ "$written" -le $((3 * MIB)) ] || exit 15
+  [ $again -le 12 ] || bug_shows "it read $again MiB of its 8 MiB again"
 }
 
 hot_file_fits_beside_locked_memory() {

@@ -8,6 +8,8 @@ from swap.scene import BUG_SHOWS
 
 pytestmark = pytest.mark.guest
 
+WRITTEN_PAGES_STAY = 15  # A status of allowances.sh.
+
 
 def bug(number, check):
     return pytest.param(check, marks=[pytest.mark.long, pytest.mark.xfail(raises=KnownFailure, reason=f"bug {number}")])
@@ -28,5 +30,7 @@ def test_a_container(check):
     # One processor that counts instructions, so that the agent keeps up however slow the emulator is.
     status = run_checks("real_host.sh", commands + check, "6.12", ["ublk"], cluster=None, memory="1280M",
                         processors=1, instruction_ns=1, seconds=280)
+    if status == WRITTEN_PAGES_STAY:
+        pytest.xfail("bug 2015: written pages take the room of the hot file")
     known_failure_if(status == BUG_SHOWS)
     assert status == 0

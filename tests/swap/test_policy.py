@@ -103,8 +103,9 @@ def test_cold_regions_leave_as_huge_pages_and_those_of_a_fork_are_not_copied(clu
     wait_until(lambda: "the policy paged out" in cluster[0].log.read_text(), "the agent logs its counts")
     log = cluster[0].log.read_text()
     # This machine's kernel or settings may forbid joins. Those of test_policy_in_guests.py do not.
-    if not re.search("no pages are joined .* since this (kernel can lose|host's transparent huge pages are off)", log):
-        assert int(re.search(r"paged out (\d+) MiB of huge pages", log)[1]) >= 20
+    if refusal := re.search("no pages are joined .* since this (kernel can lose|host's transparent huge pages are off).*", log):
+        pytest.skip(refusal[0])
+    assert int(re.search(r"paged out (\d+) MiB of huge pages", log)[1]) >= 20
 
 
 # It uses two pages in three of what has left, so whole blocks come, and a child shares them all.
