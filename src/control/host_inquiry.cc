@@ -13,11 +13,16 @@ class Inquirer final : private Call::Caller {
  public:
   Inquirer(const Environment& env, HostInquiry& inquiry, const std::string& secret,
            const std::string& host)
+      : Inquirer(env, inquiry, secret, host, env.network.connect(inquiry.donor)) {}
+
+  Inquirer(const Environment& env, HostInquiry& inquiry, const std::string& secret,
+           const std::string& host, std::unique_ptr<Stream> stream)
       : clock_(env.clock),
         inquiry_(inquiry),
         host_(host),
         deadline_(clock_.now() + kInquiryPatience),
-        call_(env.network.connect(inquiry.donor), secret,
+        stream_(*stream),
+        call_(std::move(stream), secret,
               {.token = env.random.draw<Token>(),
                .role = Role::kWitness,
                .name = Name::from("forget")},
@@ -83,7 +88,7 @@ class Inquirer final : private Call::Caller {
   }
 
   void on_end(const Channel::Ending& ending) override {
-    inquiry_.has_spoken |= ending.violation || call_.was_turned_away();
+    inquiry_.has_spoken |= ending.violation || call_.was_turned_away() || stream_.was_hung_up_on();
     if (ending.violation) {
       end(ending.violation->message);
     } else if (ending.state == StreamState::kRefused) {
@@ -106,6 +111,7 @@ class Inquirer final : private Call::Caller {
   size_t replies_due_ = 0;
   bool is_relaying_ = false;
   bool ended_ = false;
+  const Stream& stream_;  // The call's.
   Call call_;
 };
 

@@ -49,6 +49,8 @@ class Stream {
   virtual bool is_drained() const { return true; }
   // This end's, if that is known.
   virtual std::optional<Address> own_address() const { return std::nullopt; }
+  // Whether it is known to be broken because the peer had taken it and then closed or reset it.
+  virtual bool was_hung_up_on() const { return false; }
   // How much of what was sent the peer's host has yet to acknowledge, if that is known.
   virtual size_t undelivered_bytes() const { return 0; }
   virtual StreamProgress receive(std::span<const iovec> parts) = 0;

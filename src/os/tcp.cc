@@ -238,6 +238,7 @@ StreamProgress TcpStream::receive(std::span<const iovec> parts) {
   const ssize_t result = parts.size() == 1
                              ? ::recv(socket_.get(), parts[0].iov_base, parts[0].iov_len, 0)
                              : ::recvmsg(socket_.get(), &message, 0);
+  was_hung_up_on_ |= result == 0 || (result < 0 && errno == ECONNRESET);
   if (result == 0) {
     state_ = StreamState::kBroken;
   }

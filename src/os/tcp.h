@@ -30,6 +30,7 @@ class TcpStream final : public Stream {
   bool is_drained() const override;
   size_t undelivered_bytes() const override;
   std::optional<Address> own_address() const override;
+  bool was_hung_up_on() const override { return was_hung_up_on_; }
   StreamProgress receive(std::span<const iovec> parts) override;
   Address peer() const override { return peer_; }
 
@@ -44,6 +45,7 @@ class TcpStream final : public Stream {
   EventLoop* loop_;
   uint32_t events_ = EPOLLIN;
   StreamState state_ = StreamState::kOpen;
+  bool was_hung_up_on_ = false;
   bool has_sent_in_place_ = false;
   std::unique_ptr<EventLoop::Watch> watch_;
   std::unique_ptr<Timer> failure_;  // Reports the end of a stream that could not be watched.

@@ -122,6 +122,20 @@ class StripedVolume final : public Volume {
     }
   }
 
+  void set_agent(const Address& agent) override {
+    if (std::exchange(context_.options.agent, agent) == agent || !parts_) {
+      return;
+    }
+    parts_->layout.for_each_stripe([](Stripe& stripe) {
+      const auto is_on_a_donor = [](const Member& one) {
+        return one.link() != nullptr && one.can_ask() && !one.is_gone();
+      };
+      for (const unsigned i : SetBits(stripe.members_where(is_on_a_donor))) {
+        stripe.member(i).link()->name_agent(stripe.member(i).slab());
+      }
+    });
+  }
+
   void set_repair_rate(uint64_t bytes_per_second) override {
     context_.options.repair_rate = bytes_per_second;
   }

@@ -37,6 +37,8 @@ class Volume : public PageStore {
   virtual void set_secrets(ClusterSecrets secrets) = 0;
   // What the borrower's agent now calls its host.
   virtual void set_host(const Site& site) = 0;
+  // Where that agent now listens. The donors that can be reached are told.
+  virtual void set_agent(const Address& agent) = 0;
   // Lets an agent share its host's repair bandwidth among the volumes that are degraded.
   virtual void set_repair_rate(uint64_t bytes_per_second) = 0;
   // As in VolumeOptions. They apply to the page-ins that are already waiting too.

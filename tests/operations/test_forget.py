@@ -1,5 +1,6 @@
 """`spillway forget` frees the slabs of a host that is gone, and of no other."""
 
+import contextlib
 import json
 import re
 import shutil
@@ -8,6 +9,7 @@ import socket
 import struct
 import subprocess
 import tempfile
+import threading
 from pathlib import Path
 
 import pytest
@@ -288,6 +290,41 @@ def test_it_refuses_a_host_whose_agent_has_another_secret(cluster, paused_device
         result = donor.command("forget", "host0", check=False)
         assert result.returncode == 1 and "does not accept this host's secret. Nothing was deleted" in result.stderr
         assert donor.status()["dropped_bytes"] == 0
+
+
+def test_it_refuses_a_host_whose_agent_hangs_up_as_while_it_reads_its_disk(cleanup, cluster, paused_device):
+    address = wire.address_of(cluster[0].status()["listen"])
+    cluster[0].kill()
+    agent = cleanup.enter_context(socket.create_server(address))
+
+    def hang_up_on_all():
+        with contextlib.suppress(OSError):
+            while True:
+                agent.accept()[0].close()
+
+    threading.Thread(target=hang_up_on_all, daemon=True).start()
+    cleanup.callback(agent.shutdown, socket.SHUT_RDWR)
+    for donor in cluster[1:]:
+        assert "something runs at" in donor.command("forget", "host0", check=False).stderr
+    paused_device()
+
+
+def test_it_finds_an_agent_that_has_moved_since_the_slabs_were_leased(cleanup, cluster, start_device):
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    ip, port = wire.address_of(cluster[0].status()["listen"])
+    cluster[0].configure(listen=f"{ip.rpartition('.')[0]}.200:{port}")
+    cluster[0].restart()
+    device.status()
+    assert_same(device.read(), data)
+    data = device.fill()  # Each donor answers a write after it has been told.
+    device.process.send_signal(signal.SIGSTOP)
+    cleanup.callback(device.process.send_signal, signal.SIGCONT)
+    await_silence(cluster)
+    for donor in cluster[1:]:
+        assert "its agent answers" in donor.command("forget", "host0", check=False).stderr
+    device.process.send_signal(signal.SIGCONT)
+    assert_same(device.read(), data)
 
 
 def test_it_frees_a_lost_host_that_was_nobodys_peer(cluster, start_device):
