@@ -57,6 +57,24 @@ with_dead_donors() {
   shut_down
 }
 
+# Bug 2285. The slice is open, as for Slurm, and stays charged for the file.
+with_dead_donors_and_a_job_among_the_services() {
+  start_host
+  mkdir /etc/systemd/system/service.d
+  printf '[Service]\nMemorySwapMax=0\n' >/etc/systemd/system/service.d/10-no-swap.conf
+  systemctl daemon-reload
+  systemctl set-property system.slice MemorySwapMax=1P
+  judge_the_shutdown
+  systemd-run --quiet --scope --slice system.slice --property MemoryMax=32M --property MemorySwapMax=256M \
+    sh -c 'until [ -e /run/go ]; do sleep 0.3; done; head -c 64M /dev/urandom >/dev/shm/file' &
+  eventually status_says '.containers != []'
+  touch /run/go /run/saved
+  wait $!
+  # shellcheck disable=SC2046
+  kill -KILL $(cat "$others"/host*/agent.pid)
+  shut_down
+}
+
 with_a_job_that_stops_after_spillway() {
   start_host
   judge_the_shutdown

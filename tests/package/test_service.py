@@ -32,7 +32,8 @@ def test_a_shutdown_turns_swap_off_before_the_network(before):
     check_scene("shutdown.sh", f"swap_is_off_before_the_network_after {before}")
 
 
-@pytest.mark.parametrize("scene", ["with_dead_donors", "with_a_job_that_stops_after_spillway", "with_a_pod"])
+@pytest.mark.parametrize("scene", ["with_dead_donors", "with_a_job_that_stops_after_spillway", "with_a_pod",
+                                   "with_dead_donors_and_a_job_among_the_services"])
 def test_a_shutdown_does_not_wait_for_pages_that_nobody_wants(scene):
     """Bug 1080."""
     check_scene("late_shutdown.sh", scene)
