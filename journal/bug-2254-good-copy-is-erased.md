@@ -8,6 +8,6 @@ Status: fixed. Found by: an independent tester of the fix of [bug 2246](bug-2246
 
 **Fix.** A place in `disk_directory` is never erased for one in an earlier folder. It stays until the slab is released.
 
-**Cost.** Such a slab counts twice toward `park_limit` meanwhile.
+**Cost.** Such a slab takes room on both disks meanwhile.
 
 **Test.** `test_a_copy_of_parked_slabs_is_kept_for_when_the_original_has_gone`.

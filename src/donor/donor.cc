@@ -162,7 +162,14 @@ class LeasingDonor final : public Donor, private Session::Host {
 
  private:
   void restore() {
-    loading_bytes_ = ledger_.env().disk.loading_bytes();
+    const bool is_hung = ledger_.env().disk.awaits_only_hung_folders();
+    // Only records can list the slabs there. Without any, a welcome would call them gone.
+    loading_bytes_ = is_hung && ledger_.has_kept_records() ? 0 : ledger_.env().disk.loading_bytes();
+    if (is_hung && loading_bytes_ != 0 && !std::exchange(hung_disk_logged_, true)) {
+      spdlog::error(
+          "lending nothing until an earlier `disk_directory` answers. To give up its slabs, remove "
+          "the file that ends in `.disks` beside this agent's memory, and restart");
+    }
     if (loading_bytes_ != 0) {
       return restore_timer_->set(clock_.now() + kLoadingStep);
     }
@@ -379,6 +386,7 @@ class LeasingDonor final : public Donor, private Session::Host {
   Duration handshake_time_{};               // Of this slice.
   uint64_t next_session_id_ = 0;
   bool stopping_ = false;
+  bool hung_disk_logged_ = false;
   bool is_handing_over_ = false;
   bool rejection_logged_ = false;  // In this tick: a stranger must not be able to flood the log.
   std::unique_ptr<Timer> tick_timer_;

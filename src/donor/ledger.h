@@ -56,6 +56,7 @@ class Ledger {
   // some have pages that are not on the disk, and these options would not let it lend them on.
   // They count as lent from then on, though no tenant has them yet.
   Status claim_kept_memory();
+  bool has_kept_records() const { return !kept_.empty(); }
   // Takes those up, and the ones on the disk. Call it once the disk has loaded.
   void restore();
   // Whether freeing the memory that is lent would cost no page.

@@ -109,7 +109,10 @@ class Disk {
   virtual Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) = 0;
   // The size of the files that an earlier process has left, for as long as they are being read.
   virtual uint64_t loading_bytes() const { return 0; }
-  // Call it when that is zero, and before allocating a lasting slab. It gives each only once.
+  // Whether all that is left of those lies in earlier folders, whose disk does not answer.
+  virtual bool awaits_only_hung_folders() const { return false; }
+  // Call it when that is zero, or to do without those folders, and before allocating a lasting
+  // slab. It gives each only once.
   virtual std::vector<KeptSlab> take_kept() = 0;
   // Of the erased slabs that a later process would still find, if this one died now.
   virtual uint64_t erasing_bytes() const { return 0; }

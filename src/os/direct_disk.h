@@ -24,7 +24,7 @@ class DirectDisk final : public Disk {
 
   // Has lasting slabs kept in this folder, and begins to read what an earlier process has left
   // there. Call it first, if at all. It fails if another process is using the folder.
-  // Slabs in the earlier folders are found too, as retired ones, unless their disk hangs.
+  // Slabs in the earlier folders are found too, as retired ones.
   Status keep_in(const Path& folder, std::span<const Path> earlier_folders = {});
 
   // These three are in place of keep_in(), for an owner that locks the folders itself. After the
@@ -42,6 +42,7 @@ class DirectDisk final : public Disk {
   Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) override;
   std::vector<KeptSlab> take_kept() override;
   uint64_t loading_bytes() const override;
+  bool awaits_only_hung_folders() const override;
   uint64_t erasing_bytes() const override { return erasing_; }
   bool may_bring_back_erased() const override { return erasing_ != 0 || erasure_failed_; }
   bool fails_to_clear() const override;

@@ -168,6 +168,33 @@ def test_a_copy_of_parked_slabs_is_kept_for_when_the_original_has_gone(pool, rec
     assert_holds_alone(device, other, data)
 
 
+def test_an_agent_without_records_waits_for_the_disk_that_it_has_left(pool):
+    device, donor, other = pool
+    data = device.fill()
+    device.process.send_signal(signal.SIGSTOP)
+    donor.lose_memory()
+    donor.configure(disk_directory="next")
+    with stalling_opens(donor):
+        donor.start()
+        wait_until(lambda: "an earlier `disk_directory`" in donor.log.read_text(), "it has noticed the stall")
+        assert "lending nothing until" in donor.log.read_text()
+    assert_holds_alone(device, other, data)
+
+
+def test_a_donor_on_a_copy_of_its_parked_slabs_has_room_to_lend(pool, start_device):
+    device, donor, _ = pool
+    device.process.send_signal(signal.SIGSTOP)
+    park_all(donor)
+    wait_until(lambda: has_stamped_all(donor), "the disk has a stamp for every write")
+    parked = donor.status()["parked_bytes"]
+    hand_over(donor)
+    copy_disk(donor, "copy")
+    donor.configure(disk_directory="copy", park_limit=parked + 8 * MIB)
+    donor.start()
+    start_device(device.host, MIB).fill()
+    wait_until(donor.lent_bytes, "it lends", seconds=30)
+
+
 def test_an_agent_that_has_left_a_hung_disk_serves_its_slabs(pool):
     device, donor, other = pool
     data = device.fill()
