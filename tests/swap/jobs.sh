@@ -178,7 +178,7 @@ keeps_its_status_though_its_cgroup_stays() {
   mount -o bind "$cgroup/covered" "$cgroup/covered"
   kill -KILL "$(cat "$cgroup/cgroup.procs")"
   ends_with 137
-  umount "$cgroup/covered"
+  umount -l "$cgroup/covered" # The agent may be looking into it.
   await "[ ! -d $cgroup ]"
 }
 
