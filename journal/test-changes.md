@@ -661,3 +661,61 @@ The simulated loss of a zone may take 900 s of real time, not 300. With 4+2 it t
 Whether the server's ordinary priority has slowed it there was not measured. This had no second reader.
 
 The guest of `test_the_queues_hold_64_mib_at_most` gets 900 s, not 240. It ran out of time in two runs of three on slow processors, the last time after the bound had held, and is about as slow at 5f660645. This had no second reader.
+
+## Since 91c9fce4
+
+By a model that made none of the changes, from the diffs of `tests`, `sim`, the schedule and the promises up to 0fa0c449. The verdicts come from reading, but for [what was run](#what-was-run-for-these-verdicts).
+No seed was changed by hand. The audit and the soak have new faults, so their old seeds draw other schedules.
+
+### Weaker, and left so
+
+| test | change | verdict |
+|---|---|---|
+| `FullDisks.NoPageIsLostWhenSlabsComeAndGoUnderLoad`, 4+2 with an `unsaved_limit` | It passed, and now skips for bug 1012. | **Its last write waits for good.** The scene is the old one up to that write, and only that is excused, in a pool that copies have filled. Pages are then read back after the volume has been given local disk. The bug is old: 20 of 400 seeds met it before, and 25 after. |
+| `UnsavedLimit.IsLeftByAVolumeThatKeepsRewriting...` | After it had failed, it was given 1 s more. | **The product is weaker** (bug 2211): the old timing passed with 20 seeds of 20, and then failed with all. That timing is back as `IsLeftAtOnce...`, which skips from five slabs written and fails from six. |
+| `TwoHolders.TheNextDonorSavesWhatTheLastHadNot` | After it had failed, its kill was put off by 2 s. | **A kill straight after a write now leaves saved blocks counted as unsaved,** by design, and this test no longer tries one. With the old timing the reclaim and the reads still passed. `EveryDonorKilled` and the simulator kill under load. |
+| The referee's P3, from seed 2,000,000,000 | A reclaim may be late on a host that has restarted and has more unsaved than its limit. | The product is weaker (bug 2247), and the fault model's list of what yields does not say so. The restart need not be recent. The older seeds excuse nothing new. |
+| `test_the_policy_chooses_what_leaves` | The job grew to 144 MiB. It now goes on, more slowly and up to four times as far, until six joins. | The bound of 8 MiB is the same, but no longer shows that the agent keeps up. That `never` makes no joins is new. |
+| `test_cold_regions_leave_as_huge_pages_...` | It skips its bound if the agent says that joins are off. | It takes the agent's word. Guests demand joins of known kernels. |
+| `test_two_hosts_...`, `lends_while_both_are_short` | Both must lend before they run short, and their shortages must overlap. | The overlap is stricter. Nothing shows that a host still lends during its shortage, which nothing promises. |
+| `test_added_zone`, `test_late_reclaim`, `test_bad_input`, `test_copies_at_the_borrow_limit` | Their set-ups also accept 8 s without a change (bug 2300). | They would no longer notice a spare slab that stays. What they are named for is demanded as before. |
+| `test_idle_processes_use_under_a_hundredth_of_a_core` | After one failure it runs alone. | The bound is the same. The cause is not known, and may be the agent's cost beside many new cgroups. |
+
+### Weaker, and put back
+
+| test | what had been done | now |
+|---|---|---|
+| `FullDisks`, as above | It was given local disk and 10 s more before any check, and skipped whether or not a write waited. | As above. |
+| The referee's P3 | The excuse asked for no restart. | It does. |
+| `hot_file_gets_the_margin_...`, `test_cold_regions_...` | They passed where they excused something. | An expected failure (2015), and a skip. |
+| The hostile donor | Its made-up slabs had moved out of the range that a volume now keeps. | A second test has the old range. |
+| `SeatRefill`'s new tests of a spoilt witness | They passed if the repair never ended. | `WitnessedRefill` demands that the damage is found. |
+
+### Changed with the design
+
+| tests | verdict |
+|---|---|
+| `test_all_holders_leave_under_writes_...`, `test_one_heir_takes_a_thousand_slabs_...` | Removed: agents refuse the holders' custody, which a new test demands. It is now tested only in simulation. |
+| `BusyRegionsAreJoinedOnlyWhenThatIsAllowed` | Gone with the joins of busy regions. |
+| `PodGrants`, `ShowsATotal`, Kubernetes' checks | Larger allowances for a total, and no pods' names on the metrics port. The changed Kubernetes checks were not run. |
+| `lets_go`, the gate's unprotected trials | A cgroup with unlimited swap now gets a margin (2019). The first demands it. The gate's control had lived by it once, and now keeps the agent away; it must still be killed. |
+| `test_disk_floor` | It sets no reserve, since that now applies to the disk too. Its checks are the same. |
+| `action_test`'s drains | They take local disk only once donors have stayed short. Both cases are tried. |
+| `remove_cgroup_while_writes_wait` | It removes the cgroup itself, since the agent now reclaims first. The bounds are the same. |
+| W8 | Its exception is narrower. |
+
+### As strict, or stricter
+
+| tests | verdict |
+|---|---|
+| `CannotBeMended` with three copies whose writes are lost; bug 367 | The first is back. The second is no longer excused, and what is left of it has an expected failure. |
+| `upgrade.sh`, `test_stuck_endings`, `DirectDisk.KeepsItsBuffer...`, `clock_lost.patch` | More checks, or the same ones made exact. |
+| The guests' `fail` and `await`, and the schedule | A failure in a background job now ends the guest. No deadline is longer, and no stage has gone. |
+| The simulator, the audit and the soak | They now restart agents beside their memory, and one more bug is planted. |
+
+Each new expected failure names its bug. Those of 2044 and 2045 excuse any late repair in their scenes, and that of 2252 any timeout, also in its set-up.
+
+### What was run for these verdicts
+
+The old bodies of the three unit tests at the top, at 91c9fce4 and at 3dc0cad9; the first two with many seeds. The 75 seeds with restarts, with a restart demanded for the excuse.
+On three busy cores, at 3dc0cad9, 66 new or changed tests of real processes passed seven times of seven, and 15 new guests three of three. At 765bf506, 45 tests passed once. No `long` test was run.
