@@ -664,7 +664,7 @@ The guest of `test_the_queues_hold_64_mib_at_most` gets 900 s, not 240. It ran o
 
 ## Since 91c9fce4
 
-By a model that made none of the changes, from the diffs of `tests`, `sim`, the schedule and the promises up to 0fa0c449. The verdicts come from reading, but for [what was run](#what-was-run-for-these-verdicts).
+By a model that made none of the changes, from the diffs of `tests`, `sim`, the schedule and the promises up to 0a9300f6. The verdicts come from reading, but for [what was run](#what-was-run-for-these-verdicts).
 No seed was changed by hand. The audit and the soak have new faults, so their old seeds draw other schedules.
 
 ### Weaker, and left so
@@ -674,7 +674,7 @@ No seed was changed by hand. The audit and the soak have new faults, so their ol
 | `FullDisks.NoPageIsLostWhenSlabsComeAndGoUnderLoad`, 4+2 with an `unsaved_limit` | It passed, and now skips for bug 1012. | **Its last write waits for good.** The scene is the old one up to that write, and only that is excused, in a pool that copies have filled. Pages are then read back after the volume has been given local disk. The bug is old: 20 of 400 seeds met it before, and 25 after. |
 | `UnsavedLimit.IsLeftByAVolumeThatKeepsRewriting...` | After it had failed, it was given 1 s more. | **The product is weaker** (bug 2211): the old timing passed with 20 seeds of 20, and then failed with all. That timing is back as `IsLeftAtOnce...`, which skips from five slabs written and fails from six. |
 | `TwoHolders.TheNextDonorSavesWhatTheLastHadNot` | After it had failed, its kill was put off by 2 s. | **A kill straight after a write now leaves saved blocks counted as unsaved,** by design, and this test no longer tries one. With the old timing the reclaim and the reads still passed. `EveryDonorKilled` and the simulator kill under load. |
-| The referee's P3, from seed 2,000,000,000 | A reclaim may be late on a host that has restarted and has more unsaved than its limit. | The product is weaker (bug 2247), and the fault model's list of what yields does not say so. The restart need not be recent. The older seeds excuse nothing new. |
+| The referee's P3, from seed 2,000,000,000 | A reclaim may be late on a host that has restarted and has more unsaved than its limit. | The product is weaker (bug 2247), and the fault model says so. The restart need not be recent. The older seeds excuse nothing new. |
 | `test_the_policy_chooses_what_leaves` | The job grew to 144 MiB. It now goes on, more slowly and up to four times as far, until six joins. | The bound of 8 MiB is the same, but no longer shows that the agent keeps up. That `never` makes no joins is new. |
 | `test_cold_regions_leave_as_huge_pages_...` | It skips its bound if the agent says that joins are off. | It takes the agent's word. Guests demand joins of known kernels. |
 | `test_two_hosts_...`, `lends_while_both_are_short` | Both must lend before they run short, and their shortages must overlap. | The overlap is stricter. Nothing shows that a host still lends during its shortage, which nothing promises. |
