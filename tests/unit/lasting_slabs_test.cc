@@ -92,6 +92,12 @@ TEST_P(TwoHolders, TheNextDonorSavesWhatTheLastHadNot) {
   EXPECT_TRUE(volume_.read_all());
 }
 
+TEST_P(TwoHolders, TheNextDonorReclaimsInTimeAfterAKillStraightAfterAWrite) {
+  kill_and_start(0);
+  reclaim_the_first();
+  EXPECT_TRUE(volume_.read_all());
+}
+
 TEST_P(TwoHolders, TheNextDonorSavesAllIfTheDiskHasLostIt) {
   cluster_.kill(0);
   cluster_.machine(0).disk().left.clear();
