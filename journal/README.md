@@ -154,6 +154,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [simulation](simulation.md) | Simulating faults, and knowing that the checks can fail. |
 | [independent-check](independent-check.md) | What clients got while hosts failed, held against each promise. |
 | [promise-checks](promise-checks.md) | Every run of `make promises`, and what it found broken. |
+| [what-a-deletion-rests-on](what-a-deletion-rests-on.md) | Every way by which slabs are deleted, and the proof that each needs. |
 | [attacks](attacks.md) | Which fixes testers tried to break, and what they found. |
 | [limits-checked](limits-checked.md) | What a user of the manual found in waiting, renewal, huge pages and read-ahead. |
 | [stricter-referee](stricter-referee.md) | What the simulator no longer excuses. |

@@ -90,3 +90,32 @@ While the file systems of both holders were frozen, reads of parked pages waited
 - With `disk_limit = 0` and donors' disks of 100 to 200 KB/s, 45 MiB were sent for 0.75 MiB that were acknowledged.
 - The hook fails with "No such file" under a cgroup whose name is not UTF-8.
 - KVM's memory is untested.
+
+## Since 91c9fce4
+
+Three checks, by models that had not written the code, took the core, the ways in and the operator's tools of 91c9fce4. They found 36 bugs (2101 to 2155) and no wrong byte; a record of 10.6 million pages under 1,425 random faults showed no loss.
+Five more then attacked the fixes, for about half an hour each.
+
+| fixes | losses found | other regressions | other finds |
+|---|---|---|---|
+| Swap off, `run`, `attach` and the monitor | 2233 | 2231, 2232, 2234 | 2230, 2235 |
+| The same again, with the repairs | 2280 | 2281 to 2286 | |
+| Donors' restarts, upgrades and drains | 2246 | 2245, 2247 to 2251 | 2252 |
+| The same again, with `forget` and the witness | 2254, 2256, 2257, 2258 | 2253, 2255, 2259 | |
+| Joins, advice and allowances | | 2231 again, 2266 | 2261 to 2263, 2265 |
+
+Every attack found something, so the last repairs should be attacked too. Nobody but its author has tried the fixes of 2256 to 2259, 2261 to 2266 or 2280 to 2285.
+These were only read, or not reached: 1473, 2001 on a faulty kernel, 2006, 2009, 2024, 2027, 2029, 2036 to 2038, 2120 to 2125, 2127 to 2129, 2143 to 2147, 2151, 2153 to 2155, 2180 and 2190.
+
+Leads that nobody has followed:
+
+- A stale place on a read-only earlier disk may outrank a current one that has no stamp yet.
+- A disk that turned read-only just after a write once kept a restarted agent from stopping.
+- A gathered slab whose spare place precedes its first is saved again, or torn, at each restart.
+- An earlier or wildcard slab folder that cannot be used is passed over with no message.
+- Kept slabs on a tmpfs of a set size may keep an upgraded agent from starting.
+- On Linux 7.3, a takeover on NBD once failed a page-out.
+- A device that is revived with `--protection 3` keeps two copies, in silence.
+- Three copies once stayed 2 MiB past `borrow_limit`. `host_limit` and `volume_limit` leave no reserve.
+- `spillway.total` may pass `total_multiple`. Hundreds of `run` at once may meet the limits of D-Bus.
+- `reload` neither applies nor names a change in `serf_auth_file`, and `host-swap` misreads settings with tabs.

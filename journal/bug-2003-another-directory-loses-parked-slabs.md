@@ -1,6 +1,6 @@
 # Bug 2003: a restart with another `disk_directory` loses parked slabs
 
-Status: fixed. Found by: an independent check of the record of clients' requests.
+Status: fixed, but for a reboot while slabs are parked in the old directory. Found by: an independent check of the record of clients' requests.
 
 **How it showed.** Two donors had parked slabs, got a new `disk_directory` and were restarted. Those pages were lost, and stayed lost with the old setting back.
 

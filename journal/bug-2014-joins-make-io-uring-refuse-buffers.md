@@ -1,6 +1,6 @@
 # Bug 2014: after joins, io_uring refused 64 KiB of buffers
 
-Status: fixed. Found by: an independent check against the kernel.
+Status: fixed, but for pages that are just leaving ([bug 2262](bug-2262-written-huge-pages-stay.md)). Found by: an independent check against the kernel.
 
 **How it showed.** An ordinary user's job that fitted got `ENOMEM` for sixteen buffers of 4 KiB.
 

@@ -1,6 +1,6 @@
 # Bug 2246: a `tar --sparse` copy of a running donor's disk is believed
 
-Status: fixed. Found by: an independent tester of the fix of [bug 2002](bug-2002-old-disk-is-trusted.md).
+Status: fixed, but for such a copy that is restored in place. Found by: an independent tester of the fix of [bug 2002](bug-2002-old-disk-is-trusted.md).
 
 **How it showed.** The agent was restarted on such a copy, reclaimed, and the other holder died. Pages were lost from 0 degraded.
 

@@ -1,7 +1,7 @@
 # The bugs
 
 One file for each: how it showed, its cause, the fix, what that cost, and its tests. An outside review of b583d3d found 1 to 62, and
-testers the rest, many by [attacking the fixes](attacks.md). [The known issues](../docs/known-issues.md) say how to avoid those that are open.
+testers the rest, many by [attacking the fixes](attacks.md). [The known issues](../docs/known-issues.md) say how to avoid those that are open. Bugs 1530 and 1541 have only their rows there.
 
 ## Not wholly fixed
 
@@ -53,12 +53,53 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [1374](bug-1374-repair-strands-the-free-room.md) | open | A repair in place strands the free room on one donor |
 | [1410](bug-1410-writes-take-every-tag.md) | open | On Linux 6.1, waiting writes can take every tag |
 | [1421](bug-1421-a-downgrade-leaves-pinned-folders.md) | open | After a downgrade, a volume's folder on local disk cannot be removed |
-| [1423](bug-1423-freed-parts-of-huge-pages.md) | open | A job that frees parts of joined regions is paged though it fits |
 | [1424](bug-1424-page-outs-still-take-room.md) | open | In a full pool, waiting page-outs still take room that degraded pages need |
 | [1470](bug-1470-no-kill-without-an-agent.md) | open | A container that can page no more crawls while the agent is paused or away |
 | [1510](bug-1510-lasting-slabs-wait-for-a-hung-disk.md) | open | An agent that starts beside a hung disk serves none of the slabs in memory |
 | [1472](bug-1472-strict-overcommit-comes-late.md) | partly fixed | Under strict overcommit, swap that a program may not use gets it killed |
 | [1474](bug-1474-failed-writes-can-kill-a-neighbour.md) | open | The writes that are failed for a killed process can get a neighbour killed |
+| [1880](bug-1880-margin-over-an-owners-write.md) | open | The margin can overwrite a `memory.high` that its owner writes in the same instant |
+| [2003](bug-2003-another-directory-loses-parked-slabs.md) | partly fixed | A restart with another `disk_directory` loses parked slabs |
+| [2014](bug-2014-joins-make-io-uring-refuse-buffers.md) | partly fixed | After joins, io_uring refused 64 KiB of buffers |
+| [2015](bug-2015-a-burst-fills-the-allowance.md) | partly fixed | A burst used up a small allowance, and the job was killed within its total |
+| [2016](bug-2016-a-fork-fills-the-allowance.md) | partly fixed | A child's reads used up the allowance, and the job was killed within its total |
+| [2017](bug-2017-a-reload-undoes-attach.md) | open | `systemctl daemon-reload` undoes `attach` |
+| [2019](bug-2019-unlimited-swap-is-not-watched.md) | partly fixed | A container with unlimited swap was paged, but never seen |
+| [2020](bug-2020-thrashing-under-the-margin.md) | partly fixed | The margin was never lifted from a container that thrashed just under it |
+| [2021](bug-2021-a-renewal-freezes-a-process.md) | open | A renewal freezes whole processes, and nothing says so |
+| [2022](bug-2022-a-renewal-reads-an-ended-job.md) | open | A renewal reads an ended job's pages back |
+| [2023](bug-2023-a-restart-in-a-renewal-refuses-jobs.md) | open | After a restart of the agent during a renewal, new jobs are refused |
+| [2028](bug-2028-going-back-kills-paged-containers.md) | open | Going back to 2642cefe gets paged containers killed |
+| [2030](bug-2030-populated-windows-lift-the-limit.md) | partly fixed | A job that filled a memfd through populated windows had its limit lifted |
+| [2032](bug-2032-su-escapes-run.md) | open | A job that `su` starts escapes `run` |
+| [2034](bug-2034-a-reload-opts-a-container-in.md) | open | After a reload of systemd, a container that opted out is paged |
+| [2039](bug-2039-a-program-reads-the-margin.md) | open | A program that reads `memory.high` sees 15/16 of its limit |
+| [2040](bug-2040-a-late-earlyoom-never-acts.md) | open | An earlyoom that starts after swap is on never acts |
+| [2043](bug-2043-a-slow-heir-throws-copies-away.md) | open | A slow heir's copies are thrown away, over and over |
+| [2044](bug-2044-donors-that-cannot-meet.md) | open | If donors cannot call each other, the borrower's own repair has to wait |
+| [2045](bug-2045-page-outs-use-up-the-reserve.md) | open | Waiting page-outs use up the reserve |
+| [2047](bug-2047-one-donor-sets-the-pace.md) | open | When one donor alone has room, every host crawls behind its disk |
+| [2050](bug-2050-a-large-reclaim-without-huge-pages.md) | open | Without huge pages, a reclaim of 38 GiB can be late |
+| [2101](bug-2101-heirs-ignore-the-borrowers-rack.md) | open | Repairs and drains move copies out of the borrower's rack |
+| [2105](bug-2105-last-copies-ignore-the-repair-rate.md) | open | With two copies, a repair crosses the links flat out |
+| [2118](bug-2118-pages-stay-on-local-disk.md) | open | Pages stay on local disk beside an empty donor |
+| [2123](bug-2123-total-blocks-a-higher-limit-on-v1.md) | open | On cgroup v1, `attach --total` makes the kernel refuse the owner's higher limit |
+| [2129](bug-2129-takeover-without-io-uring.md) | partly fixed | Once io_uring was disabled, the next upgrade stopped all paging |
+| [2142](bug-2142-a-changed-socket-orphaned-volumes.md) | partly fixed | After a restart with another `socket`, running volumes never rejoined |
+| [2148](bug-2148-a-plain-device-keeps-its-directory.md) | open | A device without `--state` never follows a changed `disk_directory` |
+| [2150](bug-2150-the-old-directory-is-never-let-go.md) | open | After a move to another `disk_directory`, deleting the old one frees nothing |
+| [2152](bug-2152-the-upgrade-lifts-a-jobs-total.md) | open | The upgrade from 2642cefe takes the total from running jobs of `run` |
+| [2153](bug-2153-stale-memory-is-trusted.md) | partly fixed | Slabs left in memory are trusted after another agent has passed them over |
+| [2181](bug-2181-a-witnessed-copy-was-taken-on-trust.md) | partly fixed | A copy that a witness vouched for was never read back, and a spoilt witness went unmarked |
+| [2182](bug-2182-the-metrics-named-pods-to-strangers.md) | partly fixed | The metrics port told strangers the names of pods, the peers and part of each secret's hash |
+| [2211](bug-2211-slow-donor-is-left-later.md) | open | A volume leaves a slow donor up to half a second later |
+| [2246](bug-2246-sparse-copy-is-believed.md) | partly fixed | A `tar --sparse` copy of a running donor's disk is believed |
+| [2247](bug-2247-reclaim-after-the-upgrade-is-late.md) | open | After the upgrade from 91c9fce4 all lent memory is unsaved, and a reclaim is late |
+| [2250](bug-2250-donor-asks-no-stranger.md) | open | A donor does not ask the agent of a host that is no peer and has two addresses |
+| [2261](bug-2261-fetches-for-a-removed-cgroup.md) | partly fixed | Pages of a removed cgroup were read ahead at the agent's charge |
+| [2262](bug-2262-written-huge-pages-stay.md) | partly fixed | Joined pages rested in the swap cache, and io_uring refused small buffers |
+| [2286](bug-2286-a-leak-keeps-swap-full.md) | open | A container with unlimited swap that leaks keeps the swap full for longer |
+| [2300](bug-2300-tests-that-failed-now-and-then.md) | partly fixed | Tests that failed now and then for no fault of the product |
 
 ## Limits
 
@@ -694,3 +735,91 @@ These were still open in the userfaultfd pager when [it was removed](removing-th
 | [1440](bug-1440-cgroup-outlives-its-run.md) | `run` could end before its cgroup was removed |
 | [1471](bug-1471-a-stalled-call-is-not-shown.md) | A page-in that stalled inside a system call was not shown |
 | [1473](bug-1473-a-killed-agent-stayed.md) | In a full pool, a killed agent did not end |
+| [1423](bug-1423-freed-parts-of-huge-pages.md) | A job that frees parts of joined regions is paged though it fits |
+| [1722](bug-1722-a-drain-took-local-disk.md) | A drain took local disk while a donor was away for a moment |
+| [1800](bug-1800-dead-pages-in-the-swap-cache.md) | A killed job's pages stayed in the swap cache, and so on donors |
+| [2001](bug-2001-joined-memory-reads-as-zeros.md) | Joined memory read as zeros |
+| [2002](bug-2002-old-disk-is-trusted.md) | A restarted agent trusts an old copy of its disk |
+| [2004](bug-2004-forced-swap-off.md) | A forced `swap off` destroyed pages beside healthy donors |
+| [2005](bug-2005-forget-asked-only-the-peers.md) | `forget` deleted the slabs of a host whose agent answered |
+| [2006](bug-2006-old-records-released-the-only-copies.md) | A restored state folder was accepted after a drain, and released the only copies |
+| [2007](bug-2007-memory-freed-before-the-map-is-saved.md) | A gathered slab's memory is freed before the disk knows where its pages lie |
+| [2008](bug-2008-an-earlier-release-missed-a-moved-folder.md) | Going back to 2642cefe lost the pages on local disk, if `disk_directory` had changed |
+| [2009](bug-2009-arguments-through-systemd-run.md) | `run` handed its job's arguments to `systemd-run` |
+| [2010](bug-2010-joins-copy-what-a-fork-shares.md) | A join copied pages that a fork shared through swap |
+| [2011](bug-2011-joins-revive-freed-pages.md) | A join revived pages that `MADV_FREE` had given back |
+| [2012](bug-2012-joined-memory-counts-twice-after-a-fork.md) | After a fork, joined memory counted twice |
+| [2013](bug-2013-joins-move-anothers-file.md) | A join moved another cgroup's tmpfs file into the container |
+| [2018](bug-2018-attach-ignored-the-slices-limit.md) | Letting go killed a service whose slice had a limit |
+| [2024](bug-2024-run-killed-as-it-starts.md) | A `run` that was killed as it started left a process for good |
+| [2025](bug-2025-failed-open-killed-jobs.md) | An agent that was short of descriptors killed healthy jobs |
+| [2026](bug-2026-donor-dies-of-sigbus.md) | A donor dies of `SIGBUS` under strict overcommit, or in a small tmpfs |
+| [2027](bug-2027-unrelated-rmdir-fails-writes.md) | Any waiting `rmdir` made the server fail page-outs |
+| [2029](bug-2029-sighup-during-the-start.md) | A `SIGHUP` during the start ended the agent for good |
+| [2031](bug-2031-read-ahead-charges-files-to-the-agent.md) | Read-ahead of a mapped file was charged to the agent |
+| [2033](bug-2033-the-upgrade-lifted-a-services-total.md) | The upgrade from 2642cefe left a paged service with no end to its swap |
+| [2035](bug-2035-inherited-protection.md) | The policy paged out what an ancestor's `memory.min` protects |
+| [2036](bug-2036-read-ahead-ignores-the-cpuset.md) | Read-ahead ignored `cpuset.mems` |
+| [2037](bug-2037-hugetlb-pages-swell-the-agent.md) | Shared hugetlb pages swelled the agent |
+| [2038](bug-2038-idle-container-over-its-size.md) | An idle container stayed up to 4 MiB over its resident size |
+| [2041](bug-2041-reclaim-after-a-restart-frees-nothing.md) | A reclaim or a drain just after a restart is never carried out |
+| [2042](bug-2042-restart-makes-saved-slabs-unsaved.md) | A restart makes whole slabs unsaved |
+| [2046](bug-2046-heirs-keep-a-dead-volumes-slabs.md) | Heirs kept a dead volume's slabs for good |
+| [2048](bug-2048-doctor-passed-a-pool-that-lends-nothing.md) | `doctor` passed a pool that could lend nothing |
+| [2049](bug-2049-link-outlives-the-old-secret.md) | A call between donors outlives the old secret by 20 s |
+| [2102](bug-2102-drain-never-ends-beside-a-hung-disk.md) | A drain never ends beside a hung disk |
+| [2103](bug-2103-released-slabs-stay-on-a-disk-that-refused.md) | Slabs that are released while the disk refuses writes stay on it |
+| [2104](bug-2104-no-reserve-where-the-disk-is-the-limit.md) | There is no reserve for repairs where the donors' disks are the limit |
+| [2106](bug-2106-unusable-slab-folder-loses-parked-pages.md) | An agent that cannot use its folder of slabs calls them gone |
+| [2107](bug-2107-restarted-donor-forgets-a-reboot.md) | A donor's restart forgets that a host has rebooted |
+| [2108](bug-2108-mended-disk-never-takes-some-writes.md) | After a disk has refused writes for a moment, some slabs can never be saved |
+| [2109](bug-2109-one-refused-write-condemned-a-local-slab.md) | One refused write condemned a slab on local disk for good |
+| [2119](bug-2119-a-crowding-refill-is-not-logged.md) | A drain that put two copies into one rack was not logged |
+| [2120](bug-2120-locked-file-was-not-counted.md) | `swap off` killed a container that had locked a file |
+| [2121](bug-2121-pods-never-turned-swap-on.md) | After `swap off`, annotated pods were refused for good |
+| [2122](bug-2122-attach-ignored-an-inner-limit.md) | Letting go killed at the limit of a cgroup inside the container |
+| [2124](bug-2124-the-tier-fills-the-limit.md) | The compressed tier filled the limit, and the container was killed |
+| [2125](bug-2125-pod-got-less-protection.md) | A pod that demanded three copies was paged with two |
+| [2126](bug-2126-small-area-passed-for-room.md) | `swap off` checked no limit beside any swap of the host's own |
+| [2127](bug-2127-a-resize-shrinks-the-allowance.md) | Raising a pod's limit got it killed within `spillway.total` |
+| [2128](bug-2128-attach-ignored-nohup.md) | `attach` let go at a logout, even under `nohup` |
+| [2141](bug-2141-listening-on-every-address-loses-pages.md) | Changing `listen` to the wildcard loses every page |
+| [2143](bug-2143-cluster-down-stopped-at-a-missing-host.md) | `cluster down` left the hosts behind a missing one running |
+| [2144](bug-2144-doctor-passed-pools-that-cannot-protect.md) | `doctor` passed pools that could not give the protection |
+| [2145](bug-2145-restart-ignores-a-lower-lend.md) | A restart with a lower `lend` goes on lending all that it had |
+| [2146](bug-2146-a-comment-became-the-operators-key.md) | A comment in the operator's key file became the key |
+| [2147](bug-2147-one-dns-name-hid-all-peers.md) | One name in `dns` without hosts hid the hosts of all the others |
+| [2149](bug-2149-cluster-up-after-a-crash.md) | `cluster up` after a crash destroyed the pages that were kept |
+| [2151](bug-2151-changed-socket-disowned-the-swap.md) | After a restart with another `socket`, a host paged no job |
+| [2154](bug-2154-top-hid-a-namesake.md) | `top --cluster` left out a host with the same name as this one |
+| [2155](bug-2155-forget-deleted-a-volume-that-its-agent-disowned.md) | `forget` deleted a paused volume, after its agent came back with another name or address |
+| [2180](bug-2180-never-cloned-was-guessed.md) | `never_cloned` was on by a guess |
+| [2190](bug-2190-area-came-on-behind-swap-off.md) | An area could come on while `swap off` closed the server |
+| [2200](bug-2200-status-lost-with-the-cgroup.md) | A cgroup that could not be removed replaced the job's exit status |
+| [2201](bug-2201-monitor-waits-for-reclaim.md) | The monitor's only thread could wait for the swap device |
+| [2202](bug-2202-margin-written-after-its-note.md) | A margin could be written after it had been dropped |
+| [2210](bug-2210-donors-obey-any-charter.md) | Whoever has the secret can make a donor call any address, and hold unsaved pages |
+| [2220](bug-2220-freed-page-tables-were-followed.md) | An entry of a freed page table was followed to any address |
+| [2221](bug-2221-joins-pass-memory-high.md) | Joins passed `memory.high` by up to 12 MiB |
+| [2230](bug-2230-two-attaches-counted-on-the-same-room.md) | Two `attach` commands let go at once, and one container was killed |
+| [2231](bug-2231-fallocate-beside-faults.md) | A large `fallocate` failed if the job took faults meanwhile |
+| [2232](bug-2232-job-left-its-callers-unit.md) | Under a trial, a job left its caller's unit |
+| [2233](bug-2233-open-file-behind-a-chroot.md) | The open file of a program in a chroot was given up |
+| [2234](bug-2234-look-for-users-of-swap-hung.md) | `cluster down` hung in its look for users of swap |
+| [2235](bug-2235-failed-read-lifted-limits.md) | An agent that could open no file lifted its jobs' limits |
+| [2245](bug-2245-hung-earlier-disk-blocks-a-donor.md) | A donor that is moved off a hung disk serves nothing |
+| [2248](bug-2248-no-start-on-a-full-tmpfs.md) | An agent does not start once the tmpfs of its slabs is full |
+| [2249](bug-2249-a-drain-waits-for-donors-that-refuse.md) | A drain never ended beside donors whose disks were full |
+| [2251](bug-2251-disk-unfit-stays.md) | `disk_unfit` stays if the agent started on a read-only disk |
+| [2253](bug-2253-disputed-rows-were-read-unpaced.md) | A repair whose witness was out of reach pulled four times `repair_rate` through the borrower |
+| [2254](bug-2254-good-copy-is-erased.md) | An agent that is started on a good copy of its disk erases the copy's slabs |
+| [2255](bug-2255-stamps-fall-behind.md) | Stamps fall far behind on a saturated disk |
+| [2256](bug-2256-stalled-earlier-disk-loses-its-slabs.md) | After a stop, a stall of the earlier disk makes its slabs gone |
+| [2259](bug-2259-copy-and-original-both-count.md) | A copied place and its original both count toward `park_limit` |
+| [2263](bug-2263-page-outs-take-anothers-file.md) | The policy paged out pages of another cgroup's file |
+| [2280](bug-2280-open-file-on-an-overlay.md) | A file that was open through an overlay was given up |
+| [2281](bug-2281-force-without-iostats.md) | Without `iostats`, `swap off --force` never gave up |
+| [2282](bug-2282-moved-process-is-evicted.md) | The agent kept paging out a process that had been moved out of its job |
+| [2283](bug-2283-pages-in-the-hosts-own-swap.md) | `swap off` refused for pages in the host's own swap |
+| [2284](bug-2284-attach-beside-a-read-only-folder.md) | `attach` could not let go if it saw the socket's folder read-only |
+| [2285](bug-2285-shutdown-saw-itself.md) | Where `system.slice` is open, a shutdown never gave up a left file |
