@@ -322,6 +322,7 @@ the_release_is_upgraded_under_paged_containers() {
   eventually "the containers have gone" runtimes_are_idle
   systemctl restart spillway-swap
   [ "$(allowance_of machine.slice)" = 0 ] || fail "machine.slice is still open"
+  eventually "the agent has followed" systemctl is-active --quiet spillway # systemctl waits only for the unit that it names.
   spillway doctor || fail "the doctor found fault"
 }
 

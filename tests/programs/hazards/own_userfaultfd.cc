@@ -24,14 +24,15 @@ uffdio_range range_of(const Pages& pages) {
   return {reinterpret_cast<uint64_t>(pages.at(0)), pages.bytes()};
 }
 
-// Whether it succeeds as a call of x86-64, or failing that, as one of i386.
+// Whether it succeeds as a call of x86-64, or if that is refused, as one of i386. The argument is
+// left as the kernel has answered.
 template <typename Argument>
-bool ioctl_somehow(int descriptor, uint32_t request, const Argument& argument) {
+bool ioctl_somehow(int descriptor, uint32_t request, Argument&& argument) {
   constexpr int kI386Ioctl = 54;
   void* low = Pages::map(1, kPrivate | MAP_32BIT).at(0);
   std::memcpy(low, &argument, sizeof argument);
   int result = ioctl(descriptor, request, low);
-  if (result != 0) {
+  if (result != 0 && errno != EAGAIN) {
     signal(SIGSEGV, [](int) { _exit(0); });  // The kernel has no such interface.
     asm volatile("int $0x80"
                  : "=a"(result)
@@ -39,6 +40,7 @@ bool ioctl_somehow(int descriptor, uint32_t request, const Argument& argument) {
                  : "memory", "r8", "r9", "r10", "r11");
     signal(SIGSEGV, SIG_DFL);
   }
+  std::memcpy(&argument, low, sizeof argument);
   return result == 0;
 }
 
@@ -53,18 +55,23 @@ HAZARD(unregister_what_was_never_registered) {
   pages.check_all();
 }
 
-// As a collector does that compacts its heap.
+// As a collector does that compacts its heap. The kernel stops at a page that is busy, fails with
+// EAGAIN, and says how far it has got.
 HAZARD(move_cold_pages_with_own_userfaultfd) {
   const int own = own_userfaultfd(0);
-  const Pages destination = Pages::map(limit_pages() / 2);
+  Pages destination = Pages::map(limit_pages() / 2);
   EXPECT(try_to_register(own, destination), "it was refused");
   Pages pages = spilled();
-  if (ioctl_somehow(
-          own, kMove,
-          Move{range_of(destination).start, range_of(pages).start, destination.bytes()})) {
-    SYS(close(own));
-    pages.now_at(destination.at(0), destination.count());
+  Move move{range_of(destination).start, range_of(pages).start, destination.bytes()};
+  const bool is_whole = ioctl_somehow(own, kMove, move);
+  SYS(close(own));
+  const size_t moved = move.moved > 0 ? move.moved / kPage : 0;
+  EXPECT(is_whole == (moved == destination.count()), "it has moved {} pages", moved);
+  for (size_t page = 0; page < moved; ++page) {
+    destination.now_holds(page, pages.tag(page));
+    pages.now_holds(page, kZeros);
   }
+  destination.check_all();
   pages.check_all();
 }
 
