@@ -719,3 +719,12 @@ Each new expected failure names its bug. Those of 2044 and 2045 excuse any late 
 
 The old bodies of the three unit tests at the top, at 91c9fce4 and at 3dc0cad9; the first two with many seeds. The 75 seeds with restarts, with a restart demanded for the excuse.
 On three busy cores, at 3dc0cad9, 66 new or changed tests of real processes passed seven times of seven, and 15 new guests three of three. At 765bf506, 45 tests passed once. No `long` test was run.
+
+### The last two
+
+Another model that made neither change judged these by reading. [Bug 2300](bug-2300-tests-that-failed-now-and-then.md) has the causes.
+
+| test | verdict |
+|---|---|
+| The hazard `move_cold_pages_with_own_userfaultfd` | The old one was wrong, and the new one is stricter: it checks both ranges whole. A call that moves nothing passes, as before. |
+| The last check of `make test-package` | The old one was wrong. The new wait is bounded, but would not notice an agent that crashed once and was started again. |
