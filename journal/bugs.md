@@ -100,6 +100,8 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [2262](bug-2262-written-huge-pages-stay.md) | partly fixed | Joined pages rested in the swap cache, and io_uring refused small buffers |
 | [2286](bug-2286-a-leak-keeps-swap-full.md) | open | A container with unlimited swap that leaks keeps the swap full for longer |
 | [2300](bug-2300-tests-that-failed-now-and-then.md) | partly fixed | Tests that failed now and then for no fault of the product |
+| [2301](bug-2301-a-renewal-leaves-dead-pages.md) | open | A renewal left a killed container's pages on donors |
+| [2302](bug-2302-attach-lets-go-with-pages-out.md) | open | `attach` let go with 48 KiB out |
 
 ## Limits
 
